@@ -289,11 +289,11 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
                 CREATE TABLE orders (id int) PARTITION BY LIST (id); CREATE TABLE first PARTITION OF orders DEFAULT;
                 CREATE TABLE markers (id int)""");
         executeOnTarget("ALTER TABLE orders ADD writer text DEFAULT current_user");
-        executeOnTarget("CREATE ROLE " + databaseName);
         createSubscription("ALL TABLES");
         awaitMarker();
         executeOnSource("INSERT INTO orders VALUES (1)");
         awaitMarker();
+        executeOnTarget("CREATE ROLE " + databaseName);
         executeOnTarget("ALTER TABLE orders OWNER TO " + databaseName);
         executeOnSource("INSERT INTO orders VALUES (2)");
         awaitMarker();
@@ -452,7 +452,8 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
             Future<Integer> insertion = executor.submit(() -> {
                 int rowCount = 0;
                 while (!isStopped.get()) {
-                    TestCluster.executeSql(writer, "INSERT INTO orders SELECT %d FROM pg_sleep(0.002)".formatted(++rowCount));
+                    TestCluster.executeSql(
+                            writer, "INSERT INTO orders SELECT %d FROM pg_sleep(0.002)".formatted(++rowCount));
                 }
                 return rowCount;
             });

@@ -1,6 +1,7 @@
 package io.wharf.server.subscription;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.catalog.AccessPolicy;
 import io.wharf.data.AccessKey;
 import io.wharf.data.AccessList;
 import io.wharf.data.SchemaCatalog;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +49,13 @@ final class LocalSession implements SessionClient, AutoCloseable {
             "replica");
 
     private final SqlSession session;
+    private final Supplier<AccessPolicy> currentPolicy;
     private final Map<String, String> roleNamesById = new HashMap<>();
     private @Nullable String assumedRoleName;
     private Function<List<ResultColumn>, RowStream> copyInput = _ -> RowStream.of(List.of());
 
-    LocalSession(SqlService service, String userName, String databaseName) {
+    LocalSession(SqlService service, Supplier<AccessPolicy> currentPolicy, String userName, String databaseName) {
+        this.currentPolicy = currentPolicy;
         session = service.openSession(userName, databaseName, service.allocateProcessId(), SETTINGS, this);
     }
 
@@ -124,9 +128,13 @@ final class LocalSession implements SessionClient, AutoCloseable {
         TableDefinition storage = catalog.getStorageTable(table);
         AccessList list = catalog.getAccessLists().get(new AccessKey.Relation(storage.id()));
         String ownerId = list == null ? null : list.owner();
+        // The system tables may not know a new role yet, and then show a superuser as the owner.
         String roleName = ownerId == null
                 ? readOwnerName(storage)
-                : roleNamesById.computeIfAbsent(ownerId, _ -> readOwnerName(storage));
+                : roleNamesById.computeIfAbsent(
+                        ownerId,
+                        id -> Objects.requireNonNullElseGet(
+                                currentPolicy.get().indexRoleNames().get(id), () -> readOwnerName(storage)));
         if (!roleName.equals(assumedRoleName)) {
             executeSql("SET LOCAL ROLE " + TableName.quoteName(roleName));
             assumedRoleName = roleName;

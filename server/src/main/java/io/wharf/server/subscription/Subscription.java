@@ -103,7 +103,9 @@ record Subscription(
     /** Returns the current publications that the previous ones lack. */
     List<String> listAddedPublications() {
         List<String> previousNames = listPreviousPublications();
-        return publicationNames.stream().filter(name -> !previousNames.contains(name)).toList();
+        return publicationNames.stream()
+                .filter(name -> !previousNames.contains(name))
+                .toList();
     }
 
     Subscription withPreviousPublications(List<String> names) {

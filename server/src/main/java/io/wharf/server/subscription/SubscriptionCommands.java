@@ -237,7 +237,9 @@ final class SubscriptionCommands {
         if (old.publicationNames().containsAll(publicationNames)) {
             return altered;
         }
-        return (old.listPreviousPublications().isEmpty() ? altered.withPreviousPublications(old.publicationNames()) : altered)
+        return (old.listPreviousPublications().isEmpty()
+                        ? altered.withPreviousPublications(old.publicationNames())
+                        : altered)
                 .withSwitchPosition(Subscription.UNKNOWN_POSITION);
     }
 

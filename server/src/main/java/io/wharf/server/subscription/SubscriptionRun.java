@@ -93,7 +93,8 @@ final class SubscriptionRun implements AutoCloseable {
         ChangeReader.BatchEnd end;
         if (copied.tables().size() > entry.definition().listUncopiedTables().size()) {
             if (!publicationNames.equals(copied.publicationNames()) && history.position() < getSwitchPosition()) {
-                history = catchUp(copied, history, publicationNames, getSwitchPosition()).history();
+                history = catchUp(copied, history, publicationNames, getSwitchPosition())
+                        .history();
             }
             end = catchUp(copied, history, copied.publicationNames(), position);
         } else {
@@ -148,9 +149,7 @@ final class SubscriptionRun implements AutoCloseable {
                 history,
                 publicationNames,
                 new ChangeReader.Bounds(
-                        isolationPosition,
-                        endPosition,
-                        hasPreviousPublications ? endPosition : Long.MAX_VALUE));
+                        isolationPosition, endPosition, hasPreviousPublications ? endPosition : Long.MAX_VALUE));
         try {
             applyStream(endPosition);
         } catch (SQLException error) {
@@ -176,7 +175,8 @@ final class SubscriptionRun implements AutoCloseable {
             return definition.publicationNames();
         }
         return publisher.skipsDroppedPublication(previousNames)
-                ? Stream.concat(previousNames.stream(), definition.listAddedPublications().stream()).toList()
+                ? Stream.concat(previousNames.stream(), definition.listAddedPublications().stream())
+                        .toList()
                 : previousNames;
     }
 

@@ -124,7 +124,7 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
                 .min(Comparator.comparing((String name) -> !name.equals(preferredName))
                         .thenComparing(Comparator.naturalOrder()))
                 .orElseThrow();
-        return new LocalSession(engine, userName, databaseName);
+        return new LocalSession(engine, catalog::readAccessPolicy, userName, databaseName);
     }
 
     private void updateWorkers() {
