@@ -11,12 +11,9 @@
 A first version did so for every subquery in `FROM`. Inside a scalar subquery, PostgreSQL itself prunes the reference and runs the call once, so that is unchanged. PostgreSQL also reuses the sort of
 `LATERAL (SELECT o.id, ... ORDER BY random() LIMIT 1)` if `o.id` is not read; Wharf sorts for each row.
 
-A model-run tester of the fixes showed that `LATERAL (SELECT nextval('s'), (SELECT ... WHERE id = o.id))` still ran once if its second column was unread. Outer columns that a filter reads
-got no guard, but that filter is pruned with its subquery. Now only filters in the inputs of the projection count.
-
-**Still open.** A volatile argument of an aggregate, a window function or a set-returning function in the select list runs once, if only unread columns refer to the outer row. It is computed
-in a node that is not correlated itself. So does a call whose item refers to the outer row only in an unused `WITH` query or in a condition that is always true. No fix was tried. `QueryKnownIssuesTest.evaluatesVolatileArgumentOfLateralItemForEachRow` is expected to fail.
+A model-run tester of the fixes showed two gaps of the first version, which guarded only correlated projections, and exempted the outer columns that a filter reads. Such a filter can be pruned with its scalar subquery,
+and the argument of an aggregate, a window function or a set-returning function is computed in a node that is not correlated itself. Now every volatile call of the item is guarded, except in its common tables and nested subqueries.
 
 **Cost.** Such items run for each outer row, on the general executor.
 
-**Test.** The last section of `volatile_order.sql` in `DifferentialTest`.
+**Test.** The last section of `volatile_order.sql` in `DifferentialTest`, and `QueryKnownIssuesTest.evaluatesVolatileArgumentOfLateralItemForEachRow`.

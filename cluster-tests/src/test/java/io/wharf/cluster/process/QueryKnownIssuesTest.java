@@ -47,7 +47,6 @@ class QueryKnownIssuesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"unnest(ARRAY[random()])", "max(random())", "first_value(random()) OVER ()"})
-    @KnownIssue(failurePattern = "evaluated once")
     void evaluatesVolatileArgumentOfLateralItemForEachRow(String call) throws SQLException {
         assertThat(queryValue("""
                 SELECT CASE count(DISTINCT r) WHEN 1 THEN 'evaluated once' WHEN 20 THEN 'evaluated for each row' END

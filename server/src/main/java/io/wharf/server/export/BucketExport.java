@@ -2,6 +2,7 @@ package io.wharf.server.export;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.Cancellation;
+import io.wharf.common.DiskErrors;
 import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -202,7 +203,9 @@ public final class BucketExport {
             }
         } catch (IOException exception) {
             throw new WharfException(
-                    SqlState.IO_ERROR, "cannot write a temporary file: " + exception.getMessage(), exception);
+                    DiskErrors.selectState(exception),
+                    "cannot write a temporary file: " + exception.getMessage(),
+                    exception);
         }
     }
 

@@ -2,6 +2,7 @@ package io.wharf.server.node;
 
 import com.google.common.base.Splitter;
 import io.wharf.common.Cancellation;
+import io.wharf.common.DiskErrors;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowStream;
@@ -138,7 +139,9 @@ final class BucketLocations implements BucketStore, AutoCloseable {
             }
         } catch (IOException exception) {
             throw new WharfException(
-                    SqlState.IO_ERROR, "cannot use a temporary directory: " + exception.getMessage(), exception);
+                    DiskErrors.selectState(exception),
+                    "cannot use a temporary directory: " + exception.getMessage(),
+                    exception);
         } finally {
             resources.getReaderPermits().release();
         }

@@ -8,7 +8,6 @@ import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -20,37 +19,34 @@ final class VolatileCorrelation {
     private VolatileCorrelation() {}
 
     static Plan correlateSubquery(Plan query) {
-        return Plans.isVolatile(query) && !Plans.getFreeSymbols(query).isEmpty()
-                ? Plans.rewrite(query, node -> node instanceof Plan.Project ? correlateProjection(node) : node)
-                : query;
+        return Plans.isVolatile(query) ? correlateNodes(query, Plans.getFreeSymbols(query)) : query;
     }
 
     /** A function runs for each outer row that its {@code arguments} read, even if {@code body} ignores them. */
     static Plan correlateFunction(Plan body, Collection<Expression> arguments) {
         Set<Symbol> outerSymbols = Plans.getFreeSymbols(new Plan.Values(List.of(), List.of(List.copyOf(arguments))));
-        return Plans.rewriteExpressions(
-                body,
-                part -> part instanceof Expression.Call call && call.function().volatility() == Volatility.VOLATILE
-                        ? addReferences(part, outerSymbols)
-                        : part);
+        return Plans.rewriteExpressions(body, part -> correlateCall(part, outerSymbols));
     }
 
-    private static Plan correlateProjection(Plan projection) {
-        Set<Symbol> outerSymbols = new HashSet<>(Plans.getFreeSymbols(projection));
-        removeFilteredSymbols(projection, outerSymbols);
-        return Plans.mapExpressions(
-                projection,
-                value -> Expressions.getVolatility(value) == Volatility.VOLATILE
-                        ? addReferences(value, outerSymbols)
-                        : value);
-    }
-
-    /** A filter below {@code plan} is never pruned, unlike one in a subquery of an unread column. */
-    private static void removeFilteredSymbols(Plan plan, Set<Symbol> symbols) {
-        if (plan instanceof Plan.Filter) {
-            symbols.removeAll(Plans.getReferencedSymbols(plan));
+    /** An uncorrelated common table, sample or nested subquery still runs once. */
+    private static Plan correlateNodes(Plan plan, Set<Symbol> outerSymbols) {
+        if (plan instanceof Plan.With with) {
+            return new Plan.With(with.tables(), correlateNodes(with.input(), outerSymbols));
         }
-        Plans.getInputs(plan).forEach(input -> removeFilteredSymbols(input, symbols));
+        return Plans.mapExpressions(
+                Plans.mapInputs(plan, input -> correlateNodes(input, outerSymbols)),
+                value -> correlateOperands(value, outerSymbols));
+    }
+
+    private static Expression correlateOperands(Expression value, Set<Symbol> outerSymbols) {
+        return correlateCall(
+                Expressions.mapOperands(value, operand -> correlateOperands(operand, outerSymbols)), outerSymbols);
+    }
+
+    private static Expression correlateCall(Expression value, Set<Symbol> outerSymbols) {
+        return value instanceof Expression.Call call && call.function().volatility() == Volatility.VOLATILE
+                ? addReferences(value, outerSymbols)
+                : value;
     }
 
     private static Expression addReferences(Expression value, Set<Symbol> symbols) {
