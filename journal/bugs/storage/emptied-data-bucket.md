@@ -11,7 +11,7 @@ reports an object as absent. A failed check is an outage, so checkpoints go to t
 
 A confirmation that is valid for 3 s, as for the log store, was rejected: an S3 server restarts faster than that.
 
-**Limit.** A replica that lags by less than two replacements of the token, about 20 s, is not recognised.
+**Limit.** A replica that lags by less than two replacements of the token, about 20 s, is not recognised. That would need a new token for each upload, which all nodes would contend for. `RecentBucketReplicaTest` is expected to fail.
 
 **Cost.** Two more small reads of the bucket and of the catalog for each upload, and one for each listing or batch of deletes. Reads of existing objects and inline commits are unchanged.
 

@@ -19,3 +19,16 @@ A later review by a model found two more.
 |---|---|---|
 | cfcf0d11 | Removed seed 4027093 from `StoreSimulationTest` | Restored, and it must pass |
 | 47fd381c | Let `IncrementLoad` and the simulation's `Workload` accept any 53000 | They accept only that of a saturated owner, which was a 57P03 before that commit |
+
+A third review by a model found these.
+
+| Commit | What it loosened | Now |
+|---|---|---|
+| 747607b3 | Sent `COPY` instead of `INSERT` in the test of a parallel restore | Both are tested, and the product is fixed |
+| 011ebc70 | Removed two scripts and half of the generated statements from `DistributedDifferentialTest` | Restored |
+| fd7281c4 | Put only two forms of subquery on the nullable side of an outer join in `computed_columns.grammar` | Not restored yet |
+| 09572e70 | No longer expected a witness to record the cluster format | Not restored yet. A witness does not follow the shard map |
+
+`QueryKnownIssuesTest.searchesLongListAfterOrAboveOuterJoin` reached its timeout of 2 minutes on an overloaded machine, and took 74 s on a busy one, for 20 million calls of a search. It now has a tenth of the rows and
+ten times the items, so a quadratic plan costs the same, and it took 20 s. A second model found it as strict for the placement above an outer join. Its list is now too long to be printed in any case,
+so only `QuadraticPlanTest.searchesLongListAfterOr` tests the rule for lists after `OR`.
