@@ -95,3 +95,51 @@ Commit 9e321577 took 2.96, 3.58 and 3.71 s for the 22 queries, with a CPU wait o
 With DuckDB 2.0.1, 14481438 took 3.00, 3.56 and 3.26 s, alternating with 3.09, 3.17 and 2.86 s of b6e398dd. The 13 other queries took 3.97, 4.07 and 4.36 s, against 4.14, 4.50 and 4.12 s.
 
 Disabling the [join filters](bugs/queries/distinct-on-join-filter.md) costs nothing visible at this size. Larger tables, and selective joins on their sort order, were not measured.
+
+## The fixes after 13aa3cd3
+
+13aa3cd3 and 24bdc51f ran alternately, three times each, on a 32-core AMD EPYC virtual machine that was otherwise idle. Its host had other tenants.
+Each run started a new cluster, and ran 1x and then 10x on it, with new seeds. Fixes after 24bdc51f were not timed.
+
+```sh
+taskset -c 0-23 bin/wharf cluster start --dir /tmp/wharf
+WHARF_JAVA_OPTIONS=-Xms4g taskset -c 24-31 bin/wharf bench mixed --profile baseline --dir /tmp/wharf \
+    --rows 2000000 --warmup-seconds 15 --before-seconds 6 --after-seconds 6 --closed-loop-seconds 4
+WHARF_JAVA_OPTIONS="-Xms4g -Xmx16g" taskset -c 24-31 bin/wharf bench mixed --profile baseline --dir /tmp/wharf \
+    --rows 10000000 --multiple 10 --before-seconds 8 --after-seconds 12 --other-databases 3 --bursts 0 --closed-loop-seconds 0
+bin/wharf cluster stop --dir /tmp/wharf
+```
+
+No run had a wrong answer or a failed request. No ingest or dashboard request of a measured phase was refused. Both clients repeated a request after 57P01 without counting it.
+
+| At 1x | 13aa3cd3 | 24bdc51f |
+|---|---|---|
+| CPU wait at both rates, s | 39, 20, 1 | 5, 22, 18 |
+| Ingest p50 after the MERGE, ms | 4.5, 4.6, 4.1 | 4.2, 4.1, 5.0 |
+| Ingest p99 during the MERGE, ms | 21, 14, 15 | 23, 16, 15 |
+| Ingest p99 from the start of the MERGE, ms | 16, 14, 11 | 15, 12, 13 |
+| Dashboard p99 during the MERGE, ms | 3.6, 2.4, 2.1 | 2.3, 2.0, 2.1 |
+| Dashboard p99 from the start of the MERGE, ms | 2.1, 2.3, 2.0 | 2.3, 2.0, 2.1 |
+| Other databases' p99 during the MERGE, ms | 12, 52, 20 | 25, 14, 30 |
+| MERGE, s | 0.84, 1.45, 0.88 | 1.48, 1.51, 1.35 |
+| Burst p99, ms | 88, 73, 73 | 86, 78, 84 |
+| Closed loop, 1,000 queries/s | 47, 52, 50 | 49, 49, 51 |
+| Closed loop, ingest p99, ms | 28, 15, 15 | 13, 18, 14 |
+
+| At 10x | 13aa3cd3 | 24bdc51f |
+|---|---|---|
+| Ingest p99 in the first 10 s of the warm-up, ms | 717, 301, 485 | 442, 360, 594 |
+| Ingest p99 before the MERGE, ms | 51, 25, 19 | 26, 20, 23 |
+| Ingest p99 during the MERGE, ms | 24, 22, 18 | 18, 20, 19 |
+| Ingest p99 from the start of the MERGE, ms | 34, 27, 16 | 20, 20, 20 |
+| Dashboard p99 in the first 10 s of the warm-up, ms | 114, 108, 67 | 89, 89, 100 |
+| Dashboard p99 before the MERGE, ms | 64, 5.9, 6.5 | 6.5, 7.4, 51 |
+| Dashboard p99 during the MERGE, ms | 9.7, 5.8, 4.9 | 4.5, 5.3, 7.0 |
+| Dashboard p99 from the start of the MERGE, ms | 8.3, 14, 5.7 | 7.0, 6.2, 7.5 |
+| MERGE, s | 1.10, 1.24, 0.80 | 0.78, 0.98, 0.89 |
+
+The latencies show no cost beyond the variation between runs. The MERGE at 1x, which is the cluster's first, may be slower: its median is 1.48 s against 0.88 s,
+and it was slower in each pair. But the ranges overlap, and the MERGE at 10x is not slower. The cause was not investigated.
+
+The README's latencies at 1x hold: the medians are 16 ms for ingest, 2.1 ms for dashboards and 25 ms for the other databases, against its 18, 2.9 and 42 ms.
+Its MERGE of 1.3 s was not reached in any run of 24bdc51f. Its 12x and its figures of PostgreSQL were not measured again.
