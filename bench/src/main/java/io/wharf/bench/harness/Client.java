@@ -51,7 +51,7 @@ public final class Client implements AutoCloseable {
     private final String database;
     private volatile @Nullable Connection connection;
     private volatile boolean closed;
-    private long refusalCount;
+    private long missCount;
 
     public Client(Target target, Group group, String database) {
         this.target = target;
@@ -116,9 +116,14 @@ public final class Client implements AutoCloseable {
     /** Runs {@code attempt} until it neither conflicts, nor is refused, nor meets the end of its session, or until the retry timeout. */
     public <T> T sendRequest(Attempt<T> attempt) throws SQLException {
         long deadline = Long.MAX_VALUE;
+        SQLException sessionEnd = null;
         for (long backoffMillis = 1; ; backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
             try {
-                return attempt.run(getConnection());
+                T result = attempt.run(getConnection());
+                if (sessionEnd != null && target.reportSessionEnd(group, sessionEnd)) {
+                    missCount++;
+                }
+                return result;
             } catch (SQLException exception) {
                 Connection failedConnection = connection;
                 if (failedConnection != null
@@ -128,7 +133,8 @@ public final class Client implements AutoCloseable {
                     failedConnection.abort(Runnable::run);
                 }
                 boolean refused = isRefusal(exception);
-                refusalCount += refused ? 1 : 0;
+                missCount += refused ? 1 : 0;
+                sessionEnd = isSessionEnd(exception) ? exception : sessionEnd;
                 deadline = Math.min(deadline, Clock.getNanos() + RETRY_TIMEOUT.toNanos());
                 if (closed
                         || Clock.getNanos() > deadline
@@ -228,9 +234,9 @@ public final class Client implements AutoCloseable {
         return closed;
     }
 
-    /** Returns how many attempts the server has refused so far. */
-    public long getRefusalCount() {
-        return refusalCount;
+    /** Returns how many attempts so far were refused, or were reported as failed because their session had ended. */
+    public long getMissCount() {
+        return missCount;
     }
 
     /** Returns the open connection, for requests that must not be retried. */

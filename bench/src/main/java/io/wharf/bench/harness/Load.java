@@ -106,10 +106,10 @@ public final class Load {
     }
 
     private void sendRequest(Client client, Request request, long sendTime) {
-        long previousRefusalCount = client.getRefusalCount();
+        long previousMissCount = client.getMissCount();
         try {
             Request.Check check = request.send(client);
-            recorder.recordResponse(request.getShape(), sendTime, client.getRefusalCount() > previousRefusalCount);
+            recorder.recordResponse(request.getShape(), sendTime, client.getMissCount() > previousMissCount);
             check.checkResponse();
         } catch (SQLException exception) {
             recorder.recordFailure(

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The system under test: a Wharf cluster or a PostgreSQL server. */
 public final class Target {
@@ -32,6 +33,8 @@ public final class Target {
     private final AtomicInteger connectionCount = new AtomicInteger();
     /** Keeps thousands of clients that start together within the server's accept queue. */
     private final Semaphore connectPermits = new Semaphore(32);
+
+    private volatile @Nullable Findings sessionEndFindings;
 
     private Target(boolean postgres, Function<Group, List<String>> listAddresses, String user, String password) {
         this.postgres = postgres;
@@ -87,6 +90,21 @@ public final class Target {
                 .flatMap(process -> process.info().startInstant().stream())
                 .min(Instant::compareTo)
                 .map(startTime -> Duration.between(startTime, Instant.now()));
+    }
+
+    /** From now on, reports to {@code findings} as failed each request that succeeds only after its session has ended. */
+    public void reportSessionEndsTo(Findings findings) {
+        sessionEndFindings = findings;
+    }
+
+    /** Returns whether a request of {@code group} that was repeated after {@code sessionEnd} was reported as failed. */
+    boolean reportSessionEnd(Group group, SQLException sessionEnd) {
+        Findings findings = sessionEndFindings;
+        if (findings != null) {
+            findings.reportFailure(
+                    group.getName() + " session ended", sessionEnd.getSQLState() + " " + sessionEnd.getMessage());
+        }
+        return findings != null;
     }
 
     public boolean isPostgres() {

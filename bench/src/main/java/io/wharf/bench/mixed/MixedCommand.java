@@ -105,6 +105,12 @@ public final class MixedCommand extends WorkloadCommand {
                     "Repeat the run, starting at --multiple, to find the highest multiple with every 10 s under 200 ms and no refusal.")
     private boolean findsCapacity;
 
+    @Option(
+            names = "--planned-restart",
+            description =
+                    "Nodes are restarted during the run: a request that is repeated after its session has ended does not count as failed.")
+    private boolean hasPlannedRestart;
+
     @Override
     protected void validateOptions() {
         if (profile == Profile.LARGE || profile == Profile.WIDE) {
@@ -180,6 +186,9 @@ public final class MixedCommand extends WorkloadCommand {
 
     /** Returns the headline figures by group. */
     private Map<String, Headline> runJob(Run run) throws SQLException {
+        if (!hasPlannedRestart) {
+            run.target().reportSessionEndsTo(run.findings());
+        }
         Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone, profile, uuidKeys);
         ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
         tables.setUpTables(setupOptions, ShipmentTables.DASHBOARD_INDEXES);
