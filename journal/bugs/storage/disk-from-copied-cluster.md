@@ -15,3 +15,6 @@
 **Cost.** Four small writes after each rejoin, and up to about 130 bytes in a replica's state and in each reply. More old disks are provably old, and so need both peers.
 
 **Tests.** `CopiedDiskScenarioTest`. `UnrecognizedDiskTest` is expected to fail. The simulation's runs with the latest format use the stamps.
+
+**Beside an empty disk.** A model-run tester of the fix showed that a copy's disk is still accepted if all nodes restart and another disk is empty. Those are two bad disks. `removeRejectedDisks` compares two unrelated replicas only
+if no third one answers, and the empty one then merges both histories. No fix was tried yet. `UnrecognizedDiskTest.refusesDiskFromACopyBesideAnEmptyDisk` is expected to fail.

@@ -13,6 +13,7 @@ import static org.awaitility.Awaitility.await;
 import com.github.luben.zstd.Zstd;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.data.SqlType;
@@ -169,6 +170,28 @@ class FileTransferTest {
         String line = "{\"value\": \"Köln\"}\r\n";
         prepareLoad("value text", line.getBytes(Charset.forName(encoding)), ("\uFEFF" + line).getBytes(UTF_8));
         assertBothLoadersStore("ENCODING '" + encoding + "'", List.of("--encoding=" + encoding), "Köln", "Köln");
+    }
+
+    @Test
+    void encodingOfOtherFilesLeavesUtf8JsonLinesUnchanged() throws Exception {
+        String asciiValue = "a".repeat(10_000);
+        String lines = "{\"value\": \"" + asciiValue + "\"}\n{\"value\": \"Müller\"}\n";
+        prepareLoad("value text", lines.getBytes(Charset.forName("windows-1252")), lines.getBytes(UTF_8));
+        assertBothLoadersStore(
+                "ENCODING 'windows-1252'",
+                List.of("--encoding=windows-1252"),
+                asciiValue,
+                "Müller",
+                asciiValue,
+                "Müller");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "fields and elements")
+    void loadsALargeTextWithManyCommas() throws Exception {
+        prepareLoad("value text", ("value\n\"" + "1,".repeat(9_000_000) + "\"\n").getBytes(UTF_8));
+        executeSql(connection, "COPY target FROM " + url + " (FORMAT csv, HEADER)");
+        assertThat(queryLong(connection, "SELECT length(value) FROM target")).isEqualTo(18_000_000);
     }
 
     @ParameterizedTest

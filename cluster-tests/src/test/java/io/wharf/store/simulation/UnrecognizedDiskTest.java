@@ -38,6 +38,30 @@ class UnrecognizedDiskTest extends ScenarioFixture {
 
     @Test
     @KnownIssue(failurePattern = NODE_STAYS_OUT)
+    void refusesDiskFromACopyBesideAnEmptyDisk() {
+        startCluster(3, 3, 0);
+        runClient(router -> new StoreMembership(router).raiseFormatVersion(ClusterFormat.LATEST_VERSION));
+        advanceTime(Duration.ofSeconds(2));
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        for (String keyPrefix : List.of("copy-", "original-")) {
+            nodes.forEach(node -> node.restoreSnapshot(1));
+            ALL_NODES.forEach(faults::startNode);
+            advanceTime(Duration.ofSeconds(5));
+            putKeys(keyPrefix, 3);
+            nodes.forEach(SimulatedNode::takeSnapshot);
+        }
+
+        nodes.get(0).restoreSnapshot(2);
+        nodes.get(1).crashNode();
+        nodes.get(2).emptyDisk();
+        ALL_NODES.forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(5));
+
+        assertThat(nodes.get(0).isUp()).as(NODE_STAYS_OUT).isFalse();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = NODE_STAYS_OUT)
     void keepsSingleCommitThatATrustedDiskHasLost() {
         startCluster(3, 3, 0);
         crashAndExcludeNode(1);

@@ -94,13 +94,22 @@ enum FileFormat {
 
     /** Returns the JSON lines {@code content} in UTF-8. */
     static InputStream convertToUtf8(BufferedInputStream content, Charset statedEncoding) throws IOException {
-        Charset encoding = selectJsonEncoding(peekSignature(content), statedEncoding);
-        return encoding.equals(StandardCharsets.UTF_8)
-                ? content
-                : ReaderInputStream.builder()
-                        .setReader(new InputStreamReader(content, encoding.newDecoder()))
-                        .setCharset(StandardCharsets.UTF_8)
-                        .get();
+        String signature = peekSignature(content);
+        Charset encoding = selectJsonEncoding(signature, statedEncoding);
+        if (encoding.equals(StandardCharsets.UTF_8)) {
+            return content;
+        }
+        return matchJson(signature, StandardCharsets.UTF_8).lookingAt()
+                ? new AmbiguousJsonInput(content, encoding)
+                : transcodeContent(content, encoding);
+    }
+
+    /** Returns {@code content}, which has {@code encoding}, in UTF-8. */
+    static InputStream transcodeContent(InputStream content, Charset encoding) throws IOException {
+        return ReaderInputStream.builder()
+                .setReader(new InputStreamReader(content, encoding.newDecoder()))
+                .setCharset(StandardCharsets.UTF_8)
+                .get();
     }
 
     /** The option may be meant for other files, so it does not apply to one that has UTF-8's byte-order mark, or is JSON only in UTF-8. */
