@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -492,6 +493,63 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         alterSubscription("ENABLE");
         awaitSameRows("SELECT 'orders', id FROM orders UNION ALL SELECT 'items', id FROM items");
         awaitMarker();
+    }
+
+    @Test
+    void keepsTheChangesBetweenTwoAddedPublications() throws Exception {
+        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE items (id int); CREATE TABLE markers (id int)");
+        createSubscription("TABLE markers");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+        for (String tableName : List.of("orders", "items")) {
+            executeOnSource("CREATE PUBLICATION %1$s FOR TABLE %1$s".formatted(tableName));
+            alterSubscription("ADD PUBLICATION %s WITH (copy_data = false)".formatted(tableName));
+            executeOnSource("INSERT INTO %s VALUES (1)".formatted(tableName));
+        }
+        alterSubscription("ENABLE");
+        awaitMarker();
+
+        assertThat(readRows(target, "SELECT id FROM orders UNION ALL SELECT id FROM items"))
+                .hasSize(2);
+    }
+
+    @Test
+    void keepsTheChangesAfterAPublicationIsSetWithoutARefresh() throws Exception {
+        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE markers (id int)");
+        createSubscription("TABLE markers, orders WHERE (id < 10)");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+        executeOnSource("INSERT INTO orders VALUES (1)");
+        executeOnSource("CREATE PUBLICATION later FOR TABLE markers, orders");
+        alterSubscription("SET PUBLICATION later WITH (refresh = false)");
+        executeOnSource("INSERT INTO orders VALUES (20)");
+        alterSubscription("ENABLE");
+        awaitMarker();
+
+        assertThat(readRows(target, "SELECT id FROM orders")).hasSize(2);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the rows of both publications")
+    void appliesEachOfTwoReplacedPublications() throws Exception {
+        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE markers (id int)");
+        createSubscription("TABLE markers, orders WHERE (id < 0)");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+        for (String name : List.of("second", "third")) {
+            executeOnSource("CREATE PUBLICATION %s FOR TABLE markers, orders".formatted(name));
+            alterSubscription("SET PUBLICATION " + name);
+            executeOnSource("INSERT INTO orders VALUES (1)");
+        }
+        alterSubscription("ENABLE");
+        awaitMarker();
+
+        assertThat(readRows(target, "SELECT id FROM orders"))
+                .as("the rows of both publications")
+                .hasSize(2);
     }
 
     private void subscribeToOrders(String columns) throws SQLException {

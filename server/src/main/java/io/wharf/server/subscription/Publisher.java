@@ -154,9 +154,14 @@ final class Publisher implements AutoCloseable {
         return false;
     }
 
+    /** Returns whether a stream skips a publication that does not exist at a change's position, instead of failing. */
+    boolean skipsAbsentPublications() throws SQLException {
+        return connection.getMetaData().getDatabaseMajorVersion() >= SKIPPED_PUBLICATIONS_MAJOR_VERSION;
+    }
+
     /** Returns whether one of the publications has been dropped, and a stream would skip its changes instead of failing. */
     boolean skipsDroppedPublication(List<String> publicationNames) throws SQLException {
-        if (connection.getMetaData().getDatabaseMajorVersion() >= SKIPPED_PUBLICATIONS_MAJOR_VERSION) {
+        if (skipsAbsentPublications()) {
             for (String name : publicationNames) {
                 if (!hasPublication(name)) {
                     return true;

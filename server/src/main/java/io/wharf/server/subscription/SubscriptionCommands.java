@@ -234,7 +234,10 @@ final class SubscriptionCommands {
         if (command.action() == SubscriptionCommand.Action.SET_CONNECTION) {
             return altered.withOptions(Map.of(Subscription.REVERTED_OPTION, "false"));
         }
-        if (old.publicationNames().containsAll(publicationNames)) {
+        // A later switch would skip the changes that only the publications of the pending one have.
+        boolean extendsPendingSwitch =
+                !old.listPreviousPublications().isEmpty() && publicationNames.containsAll(old.publicationNames());
+        if (old.publicationNames().containsAll(publicationNames) || extendsPendingSwitch) {
             return altered;
         }
         return (old.listPreviousPublications().isEmpty()

@@ -174,7 +174,10 @@ final class SubscriptionRun implements AutoCloseable {
         if (previousNames.isEmpty() || !publisher.hasRecentPublication(definition.listAddedPublications())) {
             return definition.publicationNames();
         }
-        return publisher.skipsDroppedPublication(previousNames)
+        // Without the statement's position, the added publications may apply to any change of the backlog.
+        boolean isPositionUnknown = definition.getSwitchPosition() == Subscription.UNKNOWN_POSITION;
+        return (isPositionUnknown && publisher.skipsAbsentPublications())
+                        || publisher.skipsDroppedPublication(previousNames)
                 ? Stream.concat(previousNames.stream(), definition.listAddedPublications().stream())
                         .toList()
                 : previousNames;
