@@ -18,3 +18,7 @@
 
 **Beside an empty disk.** A model-run tester of the fix showed that a copy's disk is still accepted if all nodes restart and another disk is empty. Those are two bad disks. `removeRejectedDisks` compares two unrelated replicas only
 if no third one answers, and the empty one then merges both histories. No fix was tried yet. `UnrecognizedDiskTest.refusesDiskFromACopyBesideAnEmptyDisk` is expected to fail.
+
+**With a later shard map.** The same tester let the copy add two nodes and remove nodes 1 and 2. One disk of that copy then made the original's nodes 1 and 2 adopt its map and delete their replicas, for good. `ShardRouter.isTrusted` and
+`NodeReplicas.adoptMap` accept any later map with the cluster id, also from a node whose stamp has not been checked. No fix was tried yet: a node may be the only one that knows the chosen map, and needs its peers to adopt that map before
+it can rejoin. `UnrecognizedDiskTest.ignoresLaterShardMapOnADiskFromACopy` is expected to fail.

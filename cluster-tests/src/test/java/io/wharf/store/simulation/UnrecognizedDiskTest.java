@@ -61,6 +61,34 @@ class UnrecognizedDiskTest extends ScenarioFixture {
     }
 
     @Test
+    @KnownIssue(failurePattern = "the peers keep their own shard map")
+    void ignoresLaterShardMapOnADiskFromACopy() {
+        startCluster(3, 4, 0);
+        runClient(router -> new StoreMembership(router).raiseFormatVersion(ClusterFormat.LATEST_VERSION));
+        advanceTime(Duration.ofSeconds(2));
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        nodes.forEach(node -> node.restoreSnapshot(1));
+        ALL_NODES.forEach(faults::startNode);
+        faults.startNode(3);
+        advanceTime(Duration.ofSeconds(5));
+        runClient(router -> new StoreMembership(router).addNode(3, "copy:3"));
+        advanceTime(Duration.ofSeconds(5));
+
+        nodes.get(0).takeSnapshot();
+        nodes.forEach(node -> node.restoreSnapshot(1));
+        ALL_NODES.forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(5));
+        long originalMapVersion = getLayout(1).getVersion();
+        nodes.get(0).restoreSnapshot(2);
+        faults.startNode(0);
+        advanceTime(Duration.ofSeconds(5));
+
+        assertThat(getLayout(1).getVersion())
+                .as("the peers keep their own shard map")
+                .isEqualTo(originalMapVersion);
+    }
+
+    @Test
     @KnownIssue(failurePattern = NODE_STAYS_OUT)
     void keepsSingleCommitThatATrustedDiskHasLost() {
         startCluster(3, 3, 0);
