@@ -8,12 +8,11 @@
 
 **Fix:** The statement stores the position of a snapshot, at which the stream switches. If a previous publication is gone on PostgreSQL 18, the stream has both lists until then.
 
-The same review suspected two more cases, which tests confirmed. A second `ADD PUBLICATION` moved a pending switch, and now keeps it; before PostgreSQL 18, the stream can then stop at the absent publication.
-With `refresh = false` the position is unknown, so on PostgreSQL 18 the stream has both lists.
+The same review suspected more cases, which tests confirmed. With `refresh = false` the position is unknown, so on PostgreSQL 18 the stream has both lists, also if a `REFRESH PUBLICATION` follows.
+Storing one switch was not enough: a second statement during a backlog moved it, and the list between the two never applied. Each statement now appends a `PublicationSwitch`, and the stream passes them in order.
 
-**Still open.** One switch is stored, so after two `SET PUBLICATION` statements during one backlog, the list between them never applies. Before PostgreSQL 18, `refresh = false` still switches late; only 18 runs in the tests.
-A list of switches would fix the first. `SubscriptionIntegrityTest.appliesEachOfTwoReplacedPublications` is expected to fail.
+**Still open.** Before PostgreSQL 18, `refresh = false` still switches late. There a stream with both lists would stop for good at a change from before the publication. Only 18 runs in the tests, so this has no test.
 
 **Cost:** A statement that adds a recent publication needs a temporary slot, and waits for the publisher's open write transactions.
 
-**Test:** `SubscriptionIntegrityTest.switchesPublicationsAtTheStatement`, `keepsTheChangesBetweenTwoAddedPublications` and `keepsTheChangesAfterAPublicationIsSetWithoutARefresh`.
+**Test:** `SubscriptionIntegrityTest.switchesPublicationsAtTheStatement`, `keepsTheChangesBetweenTwoAddedPublications`, `appliesEachOfSeveralReplacedPublications` and `keepsTheChangesAfterAPublicationIsSetWithoutARefresh`.

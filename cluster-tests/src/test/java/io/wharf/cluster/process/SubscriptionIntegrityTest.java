@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscribed table equals the publisher's, or the subscription stops with a remedy that works. */
@@ -531,25 +531,38 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         assertThat(readRows(target, "SELECT id FROM orders")).hasSize(2);
     }
 
-    @Test
-    @KnownIssue(failurePattern = "the rows of both publications")
-    void appliesEachOfTwoReplacedPublications() throws Exception {
-        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE markers (id int)");
-        createSubscription("TABLE markers, orders WHERE (id < 0)");
+    @ParameterizedTest
+    @CsvSource({
+        "true,true,false,false", "true,true,true,false", "true,true,false,true", "true,true,true,true",
+        "false,true,false,false", "false,true,true,true", "false,false,true,false", "false,false,false,true"
+    })
+    void appliesEachOfSeveralReplacedPublications(
+            boolean refreshesSecond, boolean refreshesThird, boolean dropsPrevious, boolean copiesTable)
+            throws Exception {
+        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE items (id int); CREATE TABLE markers (id int)");
+        createSubscription("TABLE markers, orders WHERE (id = 1)");
         awaitMarker();
         awaitMarker();
         alterSubscription("DISABLE");
-        for (String name : List.of("second", "third")) {
-            executeOnSource("CREATE PUBLICATION %s FOR TABLE markers, orders".formatted(name));
-            alterSubscription("SET PUBLICATION " + name);
-            executeOnSource("INSERT INTO orders VALUES (1)");
+        executeOnSource("INSERT INTO orders VALUES (1); INSERT INTO items VALUES (1)");
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers, orders WHERE (id = 2)");
+        alterSubscription("SET PUBLICATION second WITH (refresh = %s)".formatted(refreshesSecond));
+        executeOnSource("INSERT INTO orders VALUES (2)");
+        executeOnSource("CREATE PUBLICATION third FOR TABLE markers, orders WHERE (id = 3)");
+        alterSubscription("SET PUBLICATION third WITH (refresh = %s)".formatted(refreshesThird));
+        if (dropsPrevious) {
+            executeOnSource("DROP PUBLICATION changes, second");
+        }
+        executeOnSource("INSERT INTO orders VALUES (3)");
+        if (copiesTable) {
+            executeOnSource("ALTER PUBLICATION third ADD TABLE items");
+            alterSubscription("REFRESH PUBLICATION");
         }
         alterSubscription("ENABLE");
         awaitMarker();
 
-        assertThat(readRows(target, "SELECT id FROM orders"))
-                .as("the rows of both publications")
-                .hasSize(2);
+        awaitSameRows("SELECT id FROM orders");
+        assertThat(readRows(target, "SELECT id FROM items")).hasSize(copiesTable ? 1 : 0);
     }
 
     private void subscribeToOrders(String columns) throws SQLException {

@@ -142,10 +142,11 @@ final class Publisher implements AutoCloseable {
         return List.copyOf(tables.values());
     }
 
-    /** Returns whether one of the publications may not have existed yet at the position of the slot. */
+    /** Returns whether one of the publications may not have existed yet at the position of the slot, or is absent now. */
     boolean hasRecentPublication(List<String> publicationNames) throws SQLException {
         for (String name : publicationNames) {
-            if (!runSql("""
+            if (!hasPublication(name)
+                    || !runSql("""
                     SELECT 1 FROM pg_publication p, pg_replication_slots
                     WHERE pubname = ? AND slot_name = ? AND age(p.xmin) BETWEEN 0 AND age(catalog_xmin)""", name, subscription.getSlotName()).isEmpty()) {
                 return true;

@@ -1,13 +1,11 @@
 package io.wharf.server.subscription;
 
 import com.google.common.base.Splitter;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The definition of a subscription, which is stored as JSON.
@@ -34,10 +32,7 @@ record Subscription(
     /** Records that the publisher has lost applied changes, which may not show once its log has grown again. */
     static final String REVERTED_OPTION = "publisher_reverted";
 
-    private static final String PREVIOUS_PUBLICATIONS_OPTION = "previous_publications";
-    private static final String SWITCH_POSITION_OPTION = "publication_switch_position";
-    /** The switch position if the change of publications has not connected to the publisher. */
-    static final long UNKNOWN_POSITION = Long.MAX_VALUE;
+    private static final String SWITCHES_OPTION = "publication_switches";
 
     /** The initial copy of the table has the transactions that commit before {@code copyPosition}, which is {@link #UNCOPIED} until then. */
     record Table(TableName name, int publisherOid, long copyPosition, long localId) {
@@ -81,43 +76,28 @@ record Subscription(
                         .orElse(0);
     }
 
-    /** Returns the publications before their last change, until the stream has caught up with that. */
-    List<String> listPreviousPublications() {
-        return Splitter.on(',')
+    /** Returns the changes of publications that the stream has not reached, oldest first. */
+    List<PublicationSwitch> listSwitches() {
+        return Splitter.on(' ')
                 .omitEmptyStrings()
-                .splitToStream(options.getOrDefault(PREVIOUS_PUBLICATIONS_OPTION, ""))
-                .map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8))
+                .splitToStream(options.getOrDefault(SWITCHES_OPTION, ""))
+                .map(PublicationSwitch::parseText)
                 .toList();
     }
 
-    /** Returns the position at which the current publications replace the previous ones. */
-    long getSwitchPosition() {
-        String text = options.get(SWITCH_POSITION_OPTION);
-        return text == null ? UNKNOWN_POSITION : Long.parseLong(text);
-    }
-
-    Subscription withSwitchPosition(long position) {
-        return withOptions(Map.of(SWITCH_POSITION_OPTION, Long.toString(position)));
-    }
-
-    /** Returns the current publications that the previous ones lack. */
-    List<String> listAddedPublications() {
-        List<String> previousNames = listPreviousPublications();
-        return publicationNames.stream()
-                .filter(name -> !previousNames.contains(name))
-                .toList();
-    }
-
-    Subscription withPreviousPublications(List<String> names) {
+    Subscription withSwitches(List<PublicationSwitch> switches) {
         return withOptions(Map.of(
-                PREVIOUS_PUBLICATIONS_OPTION,
-                names.stream()
-                        .map(name -> URLEncoder.encode(name, StandardCharsets.UTF_8))
-                        .collect(Collectors.joining(","))));
+                SWITCHES_OPTION,
+                switches.stream().map(PublicationSwitch::formatText).collect(Collectors.joining(" "))));
     }
 
-    Subscription withoutPreviousPublications() {
-        return withPreviousPublications(List.of());
+    Subscription withAddedSwitch(PublicationSwitch addedSwitch) {
+        return withSwitches(
+                Stream.concat(listSwitches().stream(), Stream.of(addedSwitch)).toList());
+    }
+
+    Subscription withoutFirstSwitch() {
+        return withSwitches(listSwitches().stream().skip(1).toList());
     }
 
     Subscription withTables(List<Table> newTables) {

@@ -107,23 +107,26 @@ final class SubscriptionCommands {
             }
             try (Publisher publisher = connectPublisher(altered)) {
                 List<Publisher.PublishedTable> tables = callCancellably(publisher, publisher::listTables);
-                Subscription switched = resolveSwitchPosition(altered, publisher);
+                Subscription switched = resolveSwitchPosition(entry.definition(), altered, publisher);
                 commitChange(() -> store.replaceDefinition(entry, refreshTables(switched, tables)));
             }
         }
     }
 
     /** A snapshot waits for the open transactions, so none that commits after its position has changes from before a new publication. */
-    private Subscription resolveSwitchPosition(Subscription subscription, Publisher publisher) throws SQLException {
-        if (subscription.listPreviousPublications().isEmpty()
-                || subscription.getSwitchPosition() != Subscription.UNKNOWN_POSITION) {
-            return subscription;
+    private Subscription resolveSwitchPosition(Subscription old, Subscription altered, Publisher publisher)
+            throws SQLException {
+        if (altered.listSwitches().equals(old.listSwitches())) {
+            return altered;
         }
+        List<String> addedNames = altered.listSwitches().getLast().listAddedNames(altered.publicationNames());
+        Subscription unswitched = altered.withSwitches(old.listSwitches());
         return callCancellably(
                 publisher,
-                () -> publisher.hasRecentPublication(subscription.listAddedPublications())
-                        ? subscription.withSwitchPosition(publisher.beginSnapshot())
-                        : subscription.withoutPreviousPublications());
+                () -> publisher.hasRecentPublication(addedNames)
+                        ? unswitched.withAddedSwitch(
+                                new PublicationSwitch(publisher.beginSnapshot(), old.publicationNames()))
+                        : unswitched);
     }
 
     private void createSubscription(String userName, Consumer<String> notices) throws SQLException {
@@ -234,16 +237,10 @@ final class SubscriptionCommands {
         if (command.action() == SubscriptionCommand.Action.SET_CONNECTION) {
             return altered.withOptions(Map.of(Subscription.REVERTED_OPTION, "false"));
         }
-        // A later switch would skip the changes that only the publications of the pending one have.
-        boolean extendsPendingSwitch =
-                !old.listPreviousPublications().isEmpty() && publicationNames.containsAll(old.publicationNames());
-        if (old.publicationNames().containsAll(publicationNames) || extendsPendingSwitch) {
-            return altered;
-        }
-        return (old.listPreviousPublications().isEmpty()
-                        ? altered.withPreviousPublications(old.publicationNames())
-                        : altered)
-                .withSwitchPosition(Subscription.UNKNOWN_POSITION);
+        return old.publicationNames().containsAll(publicationNames)
+                ? altered
+                : altered.withAddedSwitch(
+                        new PublicationSwitch(PublicationSwitch.UNKNOWN_POSITION, old.publicationNames()));
     }
 
     private boolean refreshesTables() {

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -77,14 +78,19 @@ final class SubscriptionRun implements AutoCloseable {
     /** Copies the new tables from one snapshot, in one commit that also changes the definition. */
     void copyTables() throws SQLException, InterruptedException {
         StreamHistory history = verifyPublisher();
-        List<String> publicationNames = selectPublications();
+        List<PublicationSwitch> switches = new ArrayList<>();
+        for (Subscription definition = entry.definition();
+                !definition.listSwitches().isEmpty();
+                definition = definition.withoutFirstSwitch()) {
+            switches.add(new PublicationSwitch(getSwitchPosition(definition), selectPublications(definition)));
+        }
         long position = publisher.beginSnapshot();
         session.beginChanges();
         new TableCopier(publisher, session, mapping)
                 .copyTables(entry.definition().listUncopiedTables());
         publisher.close();
         Subscription copied = entry.definition()
-                .withoutPreviousPublications()
+                .withSwitches(List.of())
                 .withTables(entry.definition().tables().stream()
                         .map(table -> table.copyPosition() == Subscription.UNCOPIED
                                 ? table.withCopyPosition(position)
@@ -92,9 +98,11 @@ final class SubscriptionRun implements AutoCloseable {
                         .toList());
         ChangeReader.BatchEnd end;
         if (copied.tables().size() > entry.definition().listUncopiedTables().size()) {
-            if (!publicationNames.equals(copied.publicationNames()) && history.position() < getSwitchPosition()) {
-                history = catchUp(copied, history, publicationNames, getSwitchPosition())
-                        .history();
+            for (PublicationSwitch pendingSwitch : switches) {
+                if (history.position() < pendingSwitch.position()) {
+                    history = catchUp(copied, history, pendingSwitch.previousNames(), pendingSwitch.position())
+                            .history();
+                }
             }
             end = catchUp(copied, history, copied.publicationNames(), position);
         } else {
@@ -135,12 +143,11 @@ final class SubscriptionRun implements AutoCloseable {
      */
     boolean applyBacklog() throws SQLException, InterruptedException, ExecutionException {
         StreamHistory history = verifyPublisher();
-        List<String> publicationNames = selectPublications();
-        boolean hasPreviousPublications =
-                !entry.definition().listPreviousPublications().isEmpty();
-        long endPosition = hasPreviousPublications ? getSwitchPosition() : catchUpPosition;
+        List<String> publicationNames = selectPublications(entry.definition());
+        boolean hasPreviousPublications = !entry.definition().listSwitches().isEmpty();
+        long endPosition = hasPreviousPublications ? getSwitchPosition(entry.definition()) : catchUpPosition;
         if (hasPreviousPublications && history.position() >= endPosition) {
-            store.commitDefinition(entry, entry.definition().withoutPreviousPublications());
+            store.commitDefinition(entry, entry.definition().withoutFirstSwitch());
             return false;
         }
         var _ = openReader(
@@ -157,35 +164,42 @@ final class SubscriptionRun implements AutoCloseable {
                     || !SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState())) {
                 throw error;
             }
-            // A previous publication has been dropped, so the current ones take over here.
+            // A previous publication has been dropped, so the next ones take over here.
             executor.close();
             session.executeSql("ROLLBACK");
         }
         if (hasPreviousPublications) {
-            store.commitDefinition(entry, entry.definition().withoutPreviousPublications());
+            store.commitDefinition(entry, entry.definition().withoutFirstSwitch());
         }
         return !hasPreviousPublications;
     }
 
     /** The publisher looks a publication up as of each change, so a new one fails or omits the changes from before its creation. */
-    private List<String> selectPublications() throws SQLException {
-        Subscription definition = entry.definition();
-        List<String> previousNames = definition.listPreviousPublications();
-        if (previousNames.isEmpty() || !publisher.hasRecentPublication(definition.listAddedPublications())) {
+    private List<String> selectPublications(Subscription definition) throws SQLException {
+        List<PublicationSwitch> switches = definition.listSwitches();
+        if (switches.isEmpty()) {
             return definition.publicationNames();
         }
+        PublicationSwitch firstSwitch = switches.getFirst();
+        List<String> nextNames = selectPublications(definition.withoutFirstSwitch());
+        List<String> addedNames = firstSwitch.listAddedNames(nextNames);
+        if (!publisher.hasRecentPublication(addedNames)) {
+            return nextNames;
+        }
+        List<String> previousNames = firstSwitch.previousNames();
         // Without the statement's position, the added publications may apply to any change of the backlog.
-        boolean isPositionUnknown = definition.getSwitchPosition() == Subscription.UNKNOWN_POSITION;
+        boolean isPositionUnknown = firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION;
         return (isPositionUnknown && publisher.skipsAbsentPublications())
                         || publisher.skipsDroppedPublication(previousNames)
-                ? Stream.concat(previousNames.stream(), definition.listAddedPublications().stream())
-                        .toList()
+                ? Stream.concat(previousNames.stream(), addedNames.stream()).toList()
                 : previousNames;
     }
 
-    /** Returns the position up to which {@link #selectPublications} applies. */
-    private long getSwitchPosition() {
-        return Math.min(catchUpPosition, entry.definition().getSwitchPosition());
+    /** Returns the position up to which {@link #selectPublications} applies. A later switch bounds an unknown position. */
+    private long getSwitchPosition(Subscription definition) {
+        return definition.listSwitches().stream()
+                .mapToLong(PublicationSwitch::position)
+                .reduce(catchUpPosition, Math::min);
     }
 
     /** Throws unless the publisher and its slot can continue at the applied position. It would skip changes without an error. */
