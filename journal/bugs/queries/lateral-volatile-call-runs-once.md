@@ -12,7 +12,7 @@ A first version did so for every subquery in `FROM`. Inside a scalar subquery, P
 `LATERAL (SELECT o.id, ... ORDER BY random() LIMIT 1)` if `o.id` is not read; Wharf sorts for each row.
 
 A model-run tester of the fixes showed two gaps of the first version, which guarded only correlated projections, and exempted the outer columns that a filter reads. Such a filter can be pruned with its scalar subquery,
-and the argument of an aggregate, a window function or a set-returning function is computed in a node that is not correlated itself. Now every volatile call of the item is guarded, except in its common tables and nested subqueries.
+and the argument of an aggregate, a window function or a set-returning function is computed in a node that is not correlated itself. Now every volatile call of the item is guarded, except in its common tables and nested subqueries, and below a correlated filter. Without that last exception, a view with a volatile column ran for each outer row, which `uncorrelated_inputs.sql` showed.
 
 **Cost.** Such items run for each outer row, on the general executor.
 

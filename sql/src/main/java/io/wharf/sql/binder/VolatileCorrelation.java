@@ -7,6 +7,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -33,8 +34,11 @@ final class VolatileCorrelation {
         if (plan instanceof Plan.With with) {
             return new Plan.With(with.tables(), correlateNodes(with.input(), outerSymbols));
         }
+        // A correlated filter is never pruned, so an uncorrelated input of it may run once.
+        boolean isCorrelatedFilter =
+                plan instanceof Plan.Filter && !Collections.disjoint(Plans.getReferencedSymbols(plan), outerSymbols);
         return Plans.mapExpressions(
-                Plans.mapInputs(plan, input -> correlateNodes(input, outerSymbols)),
+                isCorrelatedFilter ? plan : Plans.mapInputs(plan, input -> correlateNodes(input, outerSymbols)),
                 value -> correlateOperands(value, outerSymbols));
     }
 
