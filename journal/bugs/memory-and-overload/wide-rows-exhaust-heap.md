@@ -11,6 +11,9 @@ by each file's mean value sizes. A lookup or a cached column of over a sixteenth
 
 **Limit.** Mean sizes miss a few large values among many small ones. Key joins, page scans and rewrites now [divide such reads](inherited-values-exhaust-heap.md) by their real size.
 
-**Cost.** A wide point write reads its first 16 MiB twice, and may skip serial values.
+The unread results of a key join were bounded only by the number of cores. With 32 cores and a heap of 1 GiB, `WideRowTest.readsSkewedValuesInSlices` ended its node in 3 of 15 runs of its statements; heap dumps had
+500 MB of batches. A stream now has at most one pending task for each 64 MiB of heap.
+
+**Cost.** A key join uses fewer workers on a node with under 64 MiB of heap for each core; this was not timed. A wide point write reads its first 16 MiB twice, and may skip serial values.
 
 **Test.** `WideRowTest`.

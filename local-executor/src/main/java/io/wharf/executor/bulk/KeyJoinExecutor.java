@@ -57,6 +57,9 @@ public final class KeyJoinExecutor implements AutoCloseable {
 
     private static final int PENDING_TASKS_PER_WORKER = 2;
 
+    /** The unread result of a task has about 4 MiB with wide rows, and is not charged to the memory pool. */
+    private static final long HEAP_BYTES_PER_PENDING_TASK = 64 << 20;
+
     private final DataFileCache files;
     private final Settings settings;
     private final ExecutorService pool;
@@ -70,7 +73,11 @@ public final class KeyJoinExecutor implements AutoCloseable {
         pool = Executors.newFixedThreadPool(
                 settings.workerCount,
                 Thread.ofPlatform().name("key-join-", 0).daemon().factory());
-        workers = new TaskStream.Workers(pool, PENDING_TASKS_PER_WORKER * settings.workerCount);
+        int maxPendingCount = Math.clamp(
+                MemoryPool.HEAP.getHeapBytes() / HEAP_BYTES_PER_PENDING_TASK,
+                1,
+                PENDING_TASKS_PER_WORKER * settings.workerCount);
+        workers = new TaskStream.Workers(pool, maxPendingCount);
     }
 
     /** Returns null unless {@code plan} has the form of a key join. {@code executor} runs its source and expressions. */
