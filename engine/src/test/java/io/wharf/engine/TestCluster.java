@@ -2,6 +2,7 @@ package io.wharf.engine;
 
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
+import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.Role;
@@ -11,6 +12,7 @@ import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.PeerInterceptor;
+import io.wharf.commit.node.PeerMethod;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.data.RelationDefinition;
@@ -44,6 +46,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,9 @@ final class TestCluster implements AutoCloseable {
     volatile Consumer<String> beforePut = _ -> {};
 
     volatile Consumer<String> afterPut = _ -> {};
+
+    /** Runs on the calling thread before the node of the second group sends a request to an owner. */
+    volatile Runnable beforeRemoteOwnerRequest = () -> {};
 
     private final ObjectStore store = Reflection.newProxy(ObjectStore.class, new InvocationHandler() {
         private final ObjectStore delegate = new InMemoryObjectStore();
@@ -220,6 +226,18 @@ final class TestCluster implements AutoCloseable {
         closer.register(transport::close);
         CommitEnvironment defaults = CommitEnvironment.createDefault(store, storage, transport);
         PeerInterceptor interceptor = new PeerInterceptor() {
+            @Override
+            public CompletableFuture<ByteString> interceptCall(
+                    String targetNodeId,
+                    PeerMethod method,
+                    Duration timeout,
+                    Supplier<CompletableFuture<ByteString>> call) {
+                if (method == PeerMethod.OWNER_REQUEST && groupName.equals(GROUP_NAMES.getLast())) {
+                    beforeRemoteOwnerRequest.run();
+                }
+                return call.get();
+            }
+
             @Override
             public boolean acceptsPush(String sourceNodeId) {
                 return pushesEnabled;

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -236,8 +237,13 @@ final class TransactionLog {
             throw conflict.withHint(
                     "Another transaction changed a row that this one updates or deletes by key. Retry the transaction.");
         }
-        if (catchUpNanos - longestRoundNanos
-                > Math.max(MIN_CATCH_UP_TIMEOUT.toNanos(), CATCH_UP_TIMEOUT_FACTOR * runNanos)) {
+        // One VACUUM FULL sets several fences, each of which can force a whole run, however few keys have changed.
+        boolean isFenced = streamLoggedWrites().anyMatch(write -> write.inheritsErasedFiles(newer));
+        if (isFenced) {
+            streamLoggedWrites().forEach(LoggedWrite::resetRerunCount);
+        } else if (!isSingleSmallWrite()
+                && catchUpNanos - longestRoundNanos
+                        > Math.max(MIN_CATCH_UP_TIMEOUT.toNanos(), CATCH_UP_TIMEOUT_FACTOR * runNanos)) {
             throw conflict.withHint("Concurrent commits change the transaction's inputs faster than it can catch up."
                     + " Fix its sources first with a staging table or FOR VERSION AS OF.");
         }
@@ -249,7 +255,7 @@ final class TransactionLog {
                 Command.ChangeSchema previousChange = findSchemaChange(statement);
                 workspace = statement.catchUp(workspace, catalogChanged);
                 catalogChanged |= !Objects.equals(previousChange, findSchemaChange(statement));
-                if (!committing && statement instanceof LoggedWrite write) {
+                if ((!committing || isFenced) && statement instanceof LoggedWrite write) {
                     write.resetRerunCount();
                 }
             }
@@ -258,10 +264,19 @@ final class TransactionLog {
                     "A statement cannot catch up with concurrent commits, because it %s.".formatted(e.getMessage()));
         }
         catalog = newer.getCatalog();
-        long roundNanos = System.nanoTime() - startNanos;
+        long roundNanos = isFenced ? 0 : System.nanoTime() - startNanos;
         catchUpNanos += roundNanos;
         longestRoundNanos = Math.max(longestRoundNanos, roundNanos);
         return workspace;
+    }
+
+    private Stream<LoggedWrite> streamLoggedWrites() {
+        return statements.stream().filter(LoggedWrite.class::isInstance).map(LoggedWrite.class::cast);
+    }
+
+    /** Returns whether each round does a bounded amount of work, so that a slow one shows only a slow machine. */
+    private boolean isSingleSmallWrite() {
+        return statements.size() == 1 && hasOnlyWrites() && writes.getFirst().isSmall();
     }
 
     private static Command.@Nullable ChangeSchema findSchemaChange(LoggedStatement statement) {

@@ -81,7 +81,13 @@ public final class LoggedWrite implements LoggedStatement {
         return rowsAreLive == null;
     }
 
-    /** Exempts the reruns so far from the limit, because no commit has failed after them. */
+    /** Returns whether the statement must run again whole, because a VACUUM FULL up to {@code state} has erased files that its changes use. */
+    public boolean inheritsErasedFiles(DatabaseState state) {
+        return run != null
+                && Objects.requireNonNullElse(lastRecomputed, run.after).inheritsErasedFiles(state);
+    }
+
+    /** Exempts the reruns so far from the limit, because they have not lost a conflict with another write. */
     public void resetRerunCount() {
         slowRerunCount = 0;
     }
@@ -151,7 +157,7 @@ public final class LoggedWrite implements LoggedStatement {
                     SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent schema change");
         }
         Write write = CommandQueries.findWrite(command);
-        if (run != null && run.after.inheritsErasedFiles(before.getBase())) {
+        if (inheritsErasedFiles(before.getBase())) {
             releaseSnapshot();
         }
         if (copiedRows != null

@@ -79,6 +79,22 @@ final class WriteCombiner {
 
     /** See {@link WriteCombiners#commitStatements}. {@code rowCount} bounds the rows that the statements change. */
     long commitStatements(PointTransaction transaction, int rowCount, long minVersion) {
+        while (true) {
+            try {
+                return commitInBatch(transaction, rowCount, minVersion);
+            } catch (WharfException e) {
+                // A batch conflicts only if it has lost all rounds of its commit, as when its runs outlast a
+                // reservation.
+                // Nothing is applied then. Earlier changes would no longer match the outcomes of the last run.
+                if (!WriteStatement.isConflict(e) || transaction.changes() != null) {
+                    throw e;
+                }
+                transaction.statements().getLast().getCancellation().throwIfCancelled();
+            }
+        }
+    }
+
+    private long commitInBatch(PointTransaction transaction, int rowCount, long minVersion) {
         queue.admitRequest(System.nanoTime());
         try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
             if (!tryPrefetchRows(transaction.statements(), pin.getState())) {
