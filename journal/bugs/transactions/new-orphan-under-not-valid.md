@@ -8,9 +8,12 @@
 
 **Fix.** `AssignedKeys` reads from the changes which rows get a key without a parent. Matching by primary key was rejected, since a table may have none or change it.
 
-**Still open.** A deferred check sees only the snapshots around the transaction, and matches by key. Recording each deferred orphan was rejected, since a load of
-children before their parents would exceed the heap. Recording the old orphans that a transaction gives up should work, and was not built. See `WriteKnownIssuesTest`.
+A deferred check saw only the snapshots around the transaction, so one statement could remove an old orphan and another store a new one. Recording each deferred orphan was rejected, since a load of
+children before their parents would exceed the heap. Instead, `KeptOrphans` counts by key the uncommitted versions of old orphans, and the check accepts no more than those. The counts
+are part of the workspace, so savepoints and reruns restore them. This also exempts the rows that a transaction stores before it adds the constraint, which were refused.
 
-**Cost.** An `UPDATE`, `MERGE` or upsert of such a table reads the old keys, and is not distributed.
+**Limit.** Uncommitted rows have no stable ids. In a table without a primary key, if one statement updates an old and a new orphan with one key and a later one removes only the new one, the commit is refused.
 
-**Test.** `ConstraintConflictTest.notValidKeyAcceptsOnlyTheOldOrphans`.
+**Cost.** In a transaction, a write that replaces rows under a deferrable `NOT VALID` key searches their parents once more, and a catch-up that involves old orphans runs it again whole. An `UPDATE`, `MERGE` or upsert of such a table reads the old keys, and is not distributed.
+
+**Test.** `ConstraintConflictTest.notValidKeyAcceptsOnlyTheOldOrphans` and `deferredNotValidKeyAcceptsOnlyTheOldOrphans`.

@@ -2,6 +2,8 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +70,62 @@ class ConstraintConflictTest extends EngineTestBase {
         local.execute("UPDATE stops SET id = id + 1, account_id = account_id + 0");
         local.execute(
                 "WITH added AS (UPDATE stops SET account_id = 100 - account_id) INSERT INTO accounts VALUES (99, 0)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            false # DELETE FROM stops; INSERT INTO stops VALUES (3, 99)
+            false # DELETE FROM stops; INSERT INTO stops VALUES (1, 99)
+            false # INSERT INTO stops VALUES (3, 99); DELETE FROM stops WHERE id = 1
+            false # TRUNCATE stops; INSERT INTO stops VALUES (3, 99)
+            false # UPDATE stops SET account_id = 100 - account_id
+            false # UPDATE stops SET account_id = 1; UPDATE stops SET account_id = 99 WHERE id = 1
+            false # UPDATE stops SET note = 1; INSERT INTO stops VALUES (3, 99); DELETE FROM stops WHERE id = 1
+            false # UPDATE stops SET note = 1; WITH gone AS (DELETE FROM stops) INSERT INTO stops VALUES (3, 99)
+            false # SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM stops; SET CONSTRAINTS ALL DEFERRED; INSERT INTO stops VALUES (3, 99)
+            false # SAVEPOINT s; UPDATE stops SET note = 1; ROLLBACK TO s; DELETE FROM stops; INSERT INTO stops VALUES (3, 99)
+            false # SELECT FROM stops FOR UPDATE; DELETE FROM stops; INSERT INTO stops VALUES (3, 99)
+            true # SELECT FROM stops s JOIN generate_series(1, 2) n ON s.id = n FOR UPDATE OF s; INSERT INTO stops VALUES (3, 1)
+            true # DROP TABLE stops; CREATE TABLE stops AS SELECT 98 AS id; ALTER TABLE stops ADD FOREIGN KEY (id) REFERENCES accounts INITIALLY DEFERRED NOT VALID; INSERT INTO stops VALUES (1)
+            true # UPDATE stops SET id = id + 10; UPDATE stops SET note = 1
+            true # UPDATE stops SET note = 1; INSERT INTO stops VALUES (3, 99); DELETE FROM stops WHERE id = 3
+            true # INSERT INTO stops VALUES (3, 99); UPDATE stops SET note = 1 WHERE id = 1; UPDATE stops SET account_id = 1 WHERE id = 3
+            true # UPDATE stops SET note = 1; SAVEPOINT s; DELETE FROM stops; ROLLBACK TO s
+            true # UPDATE stops SET note = 1; INSERT INTO stops SELECT n, 1 FROM generate_series(3, 30000) n; DELETE FROM stops WHERE id > 1
+            true # DELETE FROM stops; INSERT INTO stops VALUES (3, 99); INSERT INTO accounts VALUES (99, 0)
+            true # ALTER TABLE stops ALTER note TYPE text; INSERT INTO stops VALUES (3, 1)
+            true # ALTER TABLE stops DROP CONSTRAINT known; INSERT INTO stops VALUES (3, 98); ALTER TABLE stops ADD FOREIGN KEY (account_id) REFERENCES accounts INITIALLY DEFERRED NOT VALID; INSERT INTO stops VALUES (4, 1)
+            """)
+    void deferredNotValidKeyAcceptsOnlyTheOldOrphans(boolean isAccepted, String sql) {
+        for (String key : List.of("", "PRIMARY KEY")) {
+            createStopsWithOrphan(key);
+            local.execute("BEGIN;" + sql);
+            if (isAccepted) {
+                local.execute("COMMIT; DROP TABLE stops; DELETE FROM accounts WHERE id = 99");
+            } else {
+                local.expectError("COMMIT", "23503");
+                local.execute("DROP TABLE stops");
+            }
+        }
+    }
+
+    @Test
+    void catchUpKeepsAnOldOrphanUnderADeferredKey() {
+        createStopsWithOrphan("PRIMARY KEY");
+        local.execute("INSERT INTO stops SELECT n, 1, 0 FROM generate_series(3, 30000) n");
+        remote.execute("BEGIN");
+        Supplier<TestSession.Result> _ =
+                remote.executeWithheld("UPDATE stops SET note = note + 1 WHERE note IS NOT NULL");
+        local.execute("UPDATE stops SET note = 5 WHERE id IN (1, 3)");
+        remote.execute("COMMIT");
+        assertThat(remote.query("SELECT note FROM stops WHERE id IN (1, 3)")).containsExactly("6", "6");
+    }
+
+    private void createStopsWithOrphan(String key) {
+        local.execute(
+                "CREATE TABLE stops (id int " + key
+                        + ", account_id int, note int); INSERT INTO stops VALUES (1, 99), (2, 1);"
+                        + "ALTER TABLE stops ADD CONSTRAINT known FOREIGN KEY (account_id) REFERENCES accounts INITIALLY DEFERRED NOT VALID");
     }
 
     @Test

@@ -1,7 +1,5 @@
 package io.wharf.cluster.process;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -32,16 +30,5 @@ class WriteKnownIssuesTest {
         cluster.executeSql("ingest-0", """
                 CREATE TABLE slots (id int PRIMARY KEY); INSERT INTO slots VALUES (1);
                 INSERT INTO slots VALUES (1), (1) ON CONFLICT (id) DO UPDATE SET id = 2""");
-    }
-
-    @Test
-    @KnownIssue(failurePattern = "Expecting code to raise a throwable")
-    void deferredNotValidKeyRefusesANewOrphanThatReplacesAnOldOne() throws SQLException {
-        cluster.executeSql("ingest-0", """
-                CREATE TABLE regions (id int PRIMARY KEY); CREATE TABLE stops (id int, region_id int); INSERT INTO stops VALUES (1, 99);
-                ALTER TABLE stops ADD FOREIGN KEY (region_id) REFERENCES regions INITIALLY DEFERRED NOT VALID""");
-        assertThatThrownBy(() -> cluster.executeSql(
-                        "ingest-0", "BEGIN; DELETE FROM stops; INSERT INTO stops VALUES (2, 99); COMMIT"))
-                .hasMessageContaining("violates foreign key constraint");
     }
 }

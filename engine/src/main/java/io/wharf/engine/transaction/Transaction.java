@@ -602,7 +602,7 @@ public final class Transaction {
     }
 
     private void commitWorkspace(Workspace changes, Rebaser rebaser) {
-        deferredChecks.checkAllKeys(changes.getBase(), changes.getSnapshot());
+        deferredChecks.checkAllKeys(changes);
         database.commitWorkspace(changes, rebaser);
         if (stagedAccessEdit) {
             // A revocation applies to the other sessions of this node before it is acknowledged.

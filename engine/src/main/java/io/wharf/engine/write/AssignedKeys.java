@@ -90,6 +90,10 @@ final class AssignedKeys {
         }
     }
 
+    List<RowBatch> getKeys(TableReference reference) {
+        return keysByReference.get(reference);
+    }
+
     /** Throws 23503 if a recorded key of {@code reference} has no parent in {@code snapshot} either. */
     void checkKeys(TableReference reference, DatabaseSnapshot snapshot) {
         keysByReference.get(reference).forEach(ReferenceSnapshot.createSnapshot(snapshot, reference)::checkChildKeys);

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -84,20 +85,32 @@ public final class DeferredChecks {
 
     /** Throws 23503 if {@code changes} violate a constraint that is no longer deferred. */
     public void checkImmediateKeys(Workspace changes) {
-        checkKeys(changes.getBase(), changes.getSnapshot(), reference -> !modes.isDeferred(reference));
+        forEachKey(
+                changes.getSnapshot(),
+                reference -> !modes.isDeferred(reference),
+                (checker, reference) -> checker.checkTransaction(reference, changes));
+    }
+
+    /** Throws 23503 if {@code changes} violate a constraint that was deferred. */
+    public void checkAllKeys(Workspace changes) {
+        forEachKey(
+                changes.getSnapshot(), _ -> true, (checker, reference) -> checker.checkTransaction(reference, changes));
     }
 
     /** Throws 23503 if {@code after} violates a constraint that was deferred. {@code before} violates none. */
     public void checkAllKeys(DatabaseSnapshot before, DatabaseSnapshot after) {
-        checkKeys(before, after, _ -> true);
+        forEachKey(after, _ -> true, (checker, reference) -> checker.checkReference(reference, before, after));
     }
 
-    private void checkKeys(DatabaseSnapshot before, DatabaseSnapshot after, Predicate<TableReference> filter) {
+    private void forEachKey(
+            DatabaseSnapshot after,
+            Predicate<TableReference> filter,
+            BiConsumer<ReferenceChecker, TableReference> check) {
         checkersByKey.forEach((id, checker) -> {
             for (TableReference reference : after.getCatalog().listReferences(id.childId)) {
                 if (reference.key().isEnforced() && id.equals(new KeyId(reference)) && filter.test(reference)) {
                     checker.scope().resumeStatement();
-                    checker.checkReference(reference, before, after);
+                    check.accept(checker, reference);
                 }
             }
         });

@@ -12,13 +12,16 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.reference.KeptOrphans;
 import io.wharf.table.reference.ReferenceErrors;
 import io.wharf.table.reference.ReferenceSnapshot;
+import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks foreign keys on the differences between two snapshots, so the checks do not depend on how the rows were written. */
 record ReferenceChecker(QueryExecutor executor, StatementScope scope) {
@@ -27,15 +30,42 @@ record ReferenceChecker(QueryExecutor executor, StatementScope scope) {
 
     /** Throws 23503 if {@code after} violates {@code reference} through a row or key in which it differs from {@code before}. */
     void checkReference(TableReference reference, DatabaseSnapshot before, DatabaseSnapshot after) {
+        checkReference(reference, before, after, null);
+    }
+
+    /** As above, for all steps of a transaction. */
+    void checkTransaction(TableReference reference, Workspace changes) {
+        checkReference(
+                reference,
+                changes.getBase(),
+                changes.getSnapshot(),
+                KeptOrphans.appliesTo(reference) ? changes.getKeptOrphans(reference) : null);
+    }
+
+    /** If {@code keptOrphans} is present, it alone decides which uncommitted rows need no parent. */
+    private void checkReference(
+            TableReference reference,
+            DatabaseSnapshot before,
+            DatabaseSnapshot after,
+            @Nullable KeptOrphans keptOrphans) {
         ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(after, reference);
         ReferenceSnapshot earlier = current.findEarlierSnapshot(before);
+        if (keptOrphans != null
+                && before.getCatalog().findRelation(reference.child().id()).isEmpty()) {
+            keptOrphans.checkUncommittedRows(current);
+            return;
+        }
         if (earlier == null
                 || (reference.key().state() == ForeignKey.State.VALID
                         && earlier.findState() != ForeignKey.State.VALID)) {
             current.checkAllRows();
             return;
         }
-        current.checkAddedRows(earlier);
+        if (keptOrphans == null) {
+            current.checkAddedRows(earlier);
+        } else {
+            keptOrphans.checkUncommittedRows(current);
+        }
         forEachKeyGroup(
                 consumer -> current.forEachRemovedKeyBatch(earlier, consumer),
                 keys -> checkUnreferenced(reference, keys, after, ForeignKey.Action.NO_ACTION));

@@ -28,6 +28,8 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.reference.KeptOrphans;
+import io.wharf.table.reference.ReferenceSnapshot;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.util.List;
@@ -71,6 +73,8 @@ public final class WriteStatement {
     private boolean hasWideRows;
     /** Returns true if the transaction takes over the check of a foreign key. */
     private BiPredicate<TableReference, ReferenceChecker> deferral = (_, _) -> false;
+    /** Whether the transaction may have other statements, and so deferred checks. */
+    private boolean sharesTransaction;
     /** Whether the last run has changed rows through a foreign key, or may have updated a key that has an action. */
     private boolean hasReferentialActions;
 
@@ -279,7 +283,7 @@ public final class WriteStatement {
             setOutcome(run.runSteps(compound, plan.getQueries(), new ReferenceChecker(executor, scope)));
             stepRowsAreLive = run.getLivenessTest();
             checkReferences(workspace, run.getWorkspace());
-            return run.getWorkspace();
+            return recordKeptOrphans(workspace, run.getWorkspace());
         }
         Write write = CommandQueries.findWrite(plan.getCommand());
         ChangedKeys changedKeys = write == null ? null : ChangedKeys.createIfNeeded(write, workspace.getSnapshot());
@@ -313,10 +317,18 @@ public final class WriteStatement {
             hasReferentialActions |= changed != written;
         }
         checkReferences(before, changed);
-        return changed;
+        return recordKeptOrphans(before, changed);
+    }
+
+    /** Ends the step from {@code before} to {@code after}, and returns {@code after} with what a deferred check needs to know of it. */
+    private Workspace recordKeptOrphans(Workspace before, Workspace after) {
+        Workspace result = sharesTransaction ? after.recordKeptOrphans(before, assignedKeys::getKeys) : after;
+        assignedKeys = new AssignedKeys();
+        return result;
     }
 
     void setDeferral(BiPredicate<TableReference, ReferenceChecker> newDeferral) {
+        sharesTransaction = true;
         deferral = newDeferral;
     }
 
@@ -344,6 +356,9 @@ public final class WriteStatement {
     void checkRecomputation(Write write, Workspace previous, KeyRecomputation.Result result) {
         ReferenceChecker checker = new ReferenceChecker(executor, scope);
         for (TableReference reference : result.workspace().listChangedReferences(previous)) {
+            if (sharesTransaction && mayChangeKeptOrphans(write, reference, previous, result.workspace())) {
+                throw new RerunRequiredException("changes rows that violate a NOT VALID foreign key");
+            }
             // No action is deferred, and a new child of a deleted key needs one.
             boolean mayNeedAction = reference.parent().id() == write.table().id()
                     && reference.key().onDelete() != ForeignKey.Action.NO_ACTION
@@ -358,6 +373,23 @@ public final class WriteStatement {
                         .hasOnlyKeysOf(Objects.requireNonNull(getOutcome().returnedRows()))) {
             throw new RerunRequiredException("returns further rows in the order of its source");
         }
+    }
+
+    /** A recomputation does not update the {@link KeptOrphans}. */
+    private static boolean mayChangeKeptOrphans(
+            Write write, TableReference reference, Workspace previous, Workspace recomputed) {
+        if (!KeptOrphans.appliesTo(reference)
+                || reference.child().id() != write.table().id()
+                || (write.kind() == Write.Kind.INSERT
+                        && write.repeatPolicy() != Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION)) {
+            return false;
+        }
+        ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(recomputed.getSnapshot(), reference);
+        ReferenceSnapshot earlier = current.findEarlierSnapshot(previous.getSnapshot());
+        return !previous.getKeptOrphans(reference).isEmpty()
+                || !recomputed.getKeptOrphans(reference).isEmpty()
+                || earlier == null
+                || current.differsInOrphans(earlier);
     }
 
     private Workspace runCommand(Workspace workspace, @Nullable RowBatch changes, @Nullable ChangedKeys changedKeys) {

@@ -103,7 +103,20 @@ public record ReferenceSnapshot(TableStorage storage, TableReference reference, 
         });
     }
 
-    private Multiset<List<@Nullable String>> collectOrphans(RowSelection rows) {
+    /** Returns whether a row of the child that only this snapshot or only {@code other} has violates the constraint there. */
+    public boolean differsInOrphans(ReferenceSnapshot other) {
+        return hasOrphans(RowSelection.selectDifference(child, other.child))
+                || other.hasOrphans(RowSelection.selectDifference(other.child, child));
+    }
+
+    boolean hasOrphans(RowSelection rows) {
+        return rows.sumOverBatches(
+                        reference.getChildColumns(),
+                        keys -> selectOrphanKeys(keys).rowCount())
+                > 0;
+    }
+
+    Multiset<List<@Nullable String>> collectOrphans(RowSelection rows) {
         Multiset<List<@Nullable String>> keys = HashMultiset.create();
         forEachOrphan(rows, key -> {
             keys.add(key);
@@ -120,7 +133,7 @@ public record ReferenceSnapshot(TableStorage storage, TableReference reference, 
     }
 
     /** Passes the key, in text format, of each of the child's {@code rows} that violates the constraint. */
-    private void forEachOrphan(RowSelection rows, Consumer<List<@Nullable String>> consumer) {
+    void forEachOrphan(RowSelection rows, Consumer<List<@Nullable String>> consumer) {
         rows.forEachBatch(reference.getChildColumns(), keys -> {
             RowBatch orphanKeys = selectOrphanKeys(keys);
             for (int row = 0; row < orphanKeys.rowCount(); row++) {

@@ -30,9 +30,19 @@ import org.pcollections.PMap;
 /**
  * The keys on which a step of a transaction relied when it wrote one table, and which the net difference of the commit does not show. The set
  * only grows. The commit claims these keys, and a concurrent commit that contradicts one of them is a conflict.
+ *
+ * @param orphansByConstraint the {@link KeptOrphans} of the table, which the commit does not claim
  */
-public record StepKeys(PMap<Subject, KeyHashes> hashesBySubject) {
-    public static final StepKeys EMPTY = new StepKeys(HashTreePMap.empty());
+public record StepKeys(PMap<Subject, KeyHashes> hashesBySubject, PMap<ConstraintId, KeptOrphans> orphansByConstraint) {
+    public static final StepKeys EMPTY = new StepKeys(HashTreePMap.empty(), HashTreePMap.empty());
+
+    /** Identifies a foreign key of the table across renames and changes of its attributes. */
+    public record ConstraintId(
+            List<Integer> columnIds, long parentId, List<Integer> parentColumnIds, boolean matchesFull) {
+        ConstraintId(ForeignKey key) {
+            this(key.columnIds(), key.parentId(), key.parentColumnIds(), key.matchesFull());
+        }
+    }
 
     /** What a step has relied on. */
     public enum Kind {
@@ -66,15 +76,25 @@ public record StepKeys(PMap<Subject, KeyHashes> hashesBySubject) {
     private StepKeys addHashes(Subject subject, Collection<Long> hashes) {
         return hashes.isEmpty()
                 ? this
-                : new StepKeys(hashesBySubject.plus(subject, getHashes(subject).addHashes(hashes)));
+                : new StepKeys(
+                        hashesBySubject.plus(subject, getHashes(subject).addHashes(hashes)), orphansByConstraint);
     }
 
+    public KeptOrphans getKeptOrphans(ForeignKey key) {
+        return orphansByConstraint.getOrDefault(new ConstraintId(key), KeptOrphans.EMPTY);
+    }
+
+    public StepKeys withKeptOrphans(ForeignKey key, KeptOrphans orphans) {
+        return new StepKeys(hashesBySubject, orphansByConstraint.plus(new ConstraintId(key), orphans));
+    }
+
+    /** The result has the {@link KeptOrphans} of {@code other}. */
     public StepKeys union(StepKeys other) {
         PMap<Subject, KeyHashes> result = hashesBySubject;
         for (Map.Entry<Subject, KeyHashes> entry : other.hashesBySubject.entrySet()) {
             result = result.plus(entry.getKey(), getHashes(entry.getKey()).union(entry.getValue()));
         }
-        return new StepKeys(result);
+        return new StepKeys(result, other.orphansByConstraint);
     }
 
     /** Adds {@code keys} of the parent of {@code reference}, for which an action has run. */

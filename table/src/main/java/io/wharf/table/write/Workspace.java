@@ -26,6 +26,8 @@ import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.reference.ConcurrentReferences;
+import io.wharf.table.reference.KeptOrphans;
+import io.wharf.table.reference.ReferenceSnapshot;
 import io.wharf.table.reference.StepKeys;
 import io.wharf.table.state.ChangeValidator;
 import io.wharf.table.state.DatabaseState;
@@ -43,6 +45,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.ConsPStack;
@@ -451,6 +454,28 @@ public final class Workspace {
         return withStagedTable(
                 view.getTableState(reference.parent().id()),
                 staged.withStepKeys(staged.stepKeys().addRemovedKeys(reference, oldKeys)));
+    }
+
+    public KeptOrphans getKeptOrphans(TableReference reference) {
+        return getStagedTable(reference.child().id()).stepKeys().getKeptOrphans(reference.key());
+    }
+
+    /** Updates the {@link KeptOrphans} for the step from {@code before}, which has given {@code assignedKeys} to new or updated rows. */
+    public Workspace recordKeptOrphans(Workspace before, Function<TableReference, List<RowBatch>> assignedKeys) {
+        Workspace result = this;
+        for (TableReference reference : listChangedReferences(before)) {
+            long childId = reference.child().id();
+            if (KeptOrphans.appliesTo(reference) && changesTable(childId)) {
+                ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(view, reference);
+                KeptOrphans orphans = before.getKeptOrphans(reference)
+                        .applyStep(current.findEarlierSnapshot(before.view), current, assignedKeys.apply(reference));
+                StagedTable staged = result.getStagedTable(childId);
+                result = result.withStagedTable(
+                        current.child(),
+                        staged.withStepKeys(staged.stepKeys().withKeptOrphans(reference.key(), orphans)));
+            }
+        }
+        return result;
     }
 
     /** Adds the {@link StepKeys} of the write that has turned {@code before} into this workspace. {@code masked} has only its deletes. */
