@@ -1,11 +1,15 @@
-# A small node cannot take over unflushed partial rows
+# A small node could not take over unflushed partial rows
 
-**Found by** a model-run review of the documents. It is open.
+**Found by** a model-run review of the documents.
 
-**Symptom.** The only remaining node has a much smaller heap than the failed owner, whose unflushed partial rows exceed that node's limit. The database has no owner until a larger node starts.
+**Symptom.** The only remaining node had a much smaller heap than the failed owner, whose unflushed partial rows exceeded that node's limit. The database had no owner until a larger node started.
 
-**Cause.** A last resort spills only chunks of complete rows. Partial rows are boxed objects that later versions share, and have no form on disk.
+**Cause.** A last resort spilled only chunks of complete rows. Partial rows are boxed objects, and had no form on disk.
 
-**Fix.** None was tried, for lack of time. A spilled form would need each reader of `PartialRowList` to reload it.
+**Fix.** A partial chunk spills its keys like a complete one, and its rows in pages of 128, in the encoding of commits. Only the list of its base files stays in the heap.
+`PartialRowList.get` decodes a page on demand and holds it weakly, so no reader changed. Pages are small because the replay of a commit reads the previous version of each
+updated row. The columns that queries resolve count as rows that were read back.
 
-**Test.** `FollowerHeapTest.smallNodeBoundsItsPartialRowsAfterTakeover`, a known issue.
+**Cost.** Reads of spilled partial rows decode them again after each major garbage collection, until the rows are flushed.
+
+**Test.** `FollowerHeapTest.smallNodeBoundsItsPartialRowsAfterTakeover`. `PartialRowModelTest` compares spilled states with complete rows.

@@ -72,6 +72,9 @@ class PartialRowModelTest extends StoredIndexTestBase {
             runTransaction(session);
             compareAnswers(session, chooseQuery());
             listPartialKinds().forEach(partialKinds::add);
+            if (round % 4 == 0) {
+                compareSpilledState();
+            }
             changeStorage(versions);
             compareAnswers(random.nextBoolean() ? local : remote, chooseQuery());
             if (!versions.isEmpty()) {
@@ -241,6 +244,22 @@ class PartialRowModelTest extends StoredIndexTestBase {
                     Checkpoint.write(state, null).getRoot());
             assertThat(Set.copyOf(loaded.listObjects())).isEqualTo(Set.copyOf(state.listObjects()));
             assertThat(readRows(getTable(loaded, "partial"))).isEqualTo(readRows(getTable(state, "complete")));
+        }
+    }
+
+    /** A state whose unflushed rows are on the disk has the same rows, and so has its checkpoint. */
+    private void compareSpilledState() {
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            DatabaseState spilled = pin.getState().spillTails(0);
+            DatabaseState loaded = Checkpoint.readState(
+                    spilled.getStorage(),
+                    spilled.getUploadScope().databasePrefix(),
+                    Checkpoint.write(spilled, null).getRoot());
+            assertThat(spilled.measureTailHeapBytes()).isLessThan(10_000);
+            assertThat(Set.copyOf(spilled.listObjects()))
+                    .isEqualTo(Set.copyOf(pin.getState().listObjects()));
+            assertThat(List.of(readRows(getTable(spilled, "partial")), readRows(getTable(loaded, "partial"))))
+                    .containsOnly(readRows(getTable(pin.getState(), "complete")));
         }
     }
 

@@ -3,7 +3,6 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -11,9 +10,10 @@ import io.wharf.maintenance.MaintenanceService;
 import io.wharf.table.Segment;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
-import java.time.Duration;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
@@ -193,7 +193,6 @@ class FollowerHeapTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the takeover of unflushed partial rows")
     void smallNodeBoundsItsPartialRowsAfterTakeover() {
         CounterTable writer = owner.openCounters(DATABASE);
         writer.sealTail();
@@ -208,15 +207,27 @@ class FollowerHeapTest extends InProcessCluster {
                         2L));
             }
         }
+        try (PinnedSnapshot snapshot = writer.acquireSnapshot()) {
+            // NULL keeps the value, which the replay of this commit must read from a spilled row.
+            writer.commitWorkspace(
+                    CounterTable.stagePartialUpdate(Workspace.begin(snapshot.getState()), new long[] {7}, null));
+        }
         failOverToFollower();
         Awaitility.await("the takeover of unflushed partial rows")
-                .atMost(Duration.ofSeconds(10))
+                .atMost(TIMEOUT)
                 .until(() -> follower.ownsDatabase(table));
         try (PinnedSnapshot snapshot = table.acquireSnapshot()) {
             assertThat(snapshot.getState().measureTailHeapBytes())
                     .as("the partial rows in the heap of the new owner")
                     .isLessThan(3 * MAX_TAIL_BYTES);
         }
+        Map<Long, Long> expectedCounters =
+                LongStream.range(0, 40_000).boxed().collect(Collectors.toMap(id -> id, id -> id < 12_000 ? 2L : 1L));
+        assertThat(table.readCounters()).isEqualTo(expectedCounters);
+        try (MaintenanceService _ = MaintenanceService.start(follower.service)) {
+            waitUntilAsserted(() -> assertThat(readTailBytes()).isLessThan(MAX_TAIL_BYTES));
+        }
+        assertThat(readFromStorage(DATABASE)).isEqualTo(expectedCounters);
     }
 
     /** The limit of a takeover admits more unflushed rows than an owner accepts writes with, or has the heap to checkpoint. */

@@ -10,6 +10,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
+import io.wharf.table.SegmentData;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.proto.PartialRowsRecord;
@@ -18,6 +19,8 @@ import io.wharf.table.state.TableState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** The form of partial rows in commits and checkpoints. */
 public final class PartialRowEncoding {
@@ -64,6 +67,26 @@ public final class PartialRowEncoding {
     public static List<PartialRow> decodeChunk(PartialRowsRecord record, TableDefinition table, TableStorage storage) {
         Decoded decoded = decodeRows(record, table);
         return new BaseFiles(storage, record.getBases()).createRows(decoded.values, decoded.bases);
+    }
+
+    /** Encodes committed rows for this process, in which {@code baseIndexes} identify their bases. */
+    static PartialRowsRecord encodePage(
+            List<PartialRow> rows, TableDefinition table, Map<SegmentData, Integer> baseIndexes) {
+        long[] addresses = rows.stream()
+                .mapToLong(row ->
+                        (long) Objects.requireNonNull(baseIndexes.get(row.base())) << Integer.SIZE | row.basePosition())
+                .toArray();
+        return encodeRows(rows, table, new LongVector(SqlType.BIGINT, addresses.length, null, addresses))
+                .build();
+    }
+
+    static List<PartialRow> decodePage(PartialRowsRecord record, TableDefinition table, List<SegmentData> bases) {
+        Decoded decoded = decodeRows(record, table);
+        return decoded.values.createRows((rowIndex, columns, values) -> {
+            long address = decoded.bases.getLong(rowIndex);
+            return new PartialRow(
+                    bases.get((int) (address >>> Integer.SIZE)), (int) address, columns, values, PartialRow.NO_ROW_ID);
+        });
     }
 
     /** Returns {@code rows} with the columns of {@code table}, and NULL for each inherited value. */

@@ -3,6 +3,7 @@ package io.wharf.table.partial;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DataFile;
@@ -10,6 +11,7 @@ import io.wharf.table.SegmentData;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.StoredFile;
+import java.nio.file.Path;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +37,10 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
     /** The first few rows say little about the later ones. */
     private static final long MIN_LARGE_COLUMN_BYTES = 1 << 20;
 
+    /** Empty if the rows are spilled. */
     private final PartialRow[] rows;
+
+    private final @Nullable SpilledPartialRows spilledRows;
     private final int rowCount;
     private final long sizeBytes;
 
@@ -58,6 +63,7 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
 
     public PartialRowList() {
         rows = new PartialRow[0];
+        spilledRows = null;
         rowCount = 0;
         sizeBytes = 0;
         completeIds = null;
@@ -65,10 +71,26 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         firstRows = ConsPStack.empty();
         referenceCounts = new ConcurrentHashMap<>();
         largeValueBytesById = new ConcurrentHashMap<>();
-        resolved = new ResolvedColumns();
+        resolved = new ResolvedColumns(ResolvedColumns.MAX_RETAINED_COLUMN_COUNT);
+    }
+
+    private PartialRowList(PartialRowList source, SpilledPartialRows spilledRows) {
+        this.spilledRows = spilledRows;
+        rows = new PartialRow[0];
+        rowCount = source.rowCount;
+        sizeBytes = source.sizeBytes;
+        completeIds = source.completeIds;
+        storedIds = source.storedIds;
+        firstRows = ConsPStack.from(source.firstRows.stream()
+                .map(row -> PartialRow.referenceRow(row.base(), row.basePosition()))
+                .toList());
+        referenceCounts = source.referenceCounts;
+        largeValueBytesById = source.largeValueBytesById;
+        resolved = new ResolvedColumns(0);
     }
 
     private PartialRowList(PartialRowList prefix, List<PartialRow> newRows, long newSizeBytes) {
+        spilledRows = null;
         referenceCounts = prefix.referenceCounts;
         largeValueBytesById = prefix.largeValueBytesById;
         resolved = prefix.resolved;
@@ -126,14 +148,28 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         return baseRows == null ? Map.of() : baseRows.largeValueBytesById;
     }
 
-    /** This must be the longest prefix, and one thread at a time may append. {@code newRows} is not empty, and retains {@code newSizeBytes}. */
+    /** This must be the longest prefix and not spilled, and one thread at a time may append. {@code newRows} is not empty, and retains {@code newSizeBytes}. */
     public PartialRowList appendRows(List<PartialRow> newRows, long newSizeBytes) {
         return new PartialRowList(this, newRows, newSizeBytes);
     }
 
+    /** Returns an equal list of these committed rows of {@code table} in a file in {@code directory}, or throws UncheckedIOException. */
+    public PartialRowList spillRows(Path directory, TableDefinition table) {
+        List<SegmentData> bases = firstRows.stream().map(PartialRow::base).toList();
+        return new PartialRowList(this, new SpilledPartialRows(directory, table, this, bases));
+    }
+
+    /** Returns the heap of the rows, without those that were read back from the disk. */
+    public long estimateHeapBytes() {
+        return spilledRows == null
+                ? sizeBytes
+                : SpilledPartialRows.HEAP_BYTES_PER_PAGE * Math.ceilDiv(rowCount, SpilledPartialRows.PAGE_ROW_COUNT);
+    }
+
     @Override
     public PartialRow get(int position) {
-        return rows[Objects.checkIndex(position, rowCount)];
+        Objects.checkIndex(position, rowCount);
+        return spilledRows == null ? rows[position] : spilledRows.readRow(position);
     }
 
     @Override
@@ -273,7 +309,7 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
     private int estimateReadCost(ColumnDefinition column, int[] positions) {
         int cost = Math.ceilDiv(positions.length, STORED_VALUES_PER_BASE_READ);
         for (int position : positions) {
-            cost += rows[position].storesColumn(column) ? 0 : 1;
+            cost += get(position).storesColumn(column) ? 0 : 1;
         }
         return cost;
     }

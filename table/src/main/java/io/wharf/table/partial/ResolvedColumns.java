@@ -67,6 +67,12 @@ final class ResolvedColumns {
     private final Map<ColumnKey, WeakReference<Prefix>> prefixes = new ConcurrentHashMap<>();
     private final Set<Prefix> retainedPrefixes = ConcurrentHashMap.newKeySet();
 
+    private final int maxRetainedCount;
+
+    ResolvedColumns(int maxRetainedCount) {
+        this.maxRetainedCount = maxRetainedCount;
+    }
+
     int countResolvedRows(ColumnDefinition column) {
         Prefix prefix = findPrefix(new ColumnKey(column));
         return prefix == null ? 0 : prefix.values.size();
@@ -154,7 +160,7 @@ final class ResolvedColumns {
             }
             prefix.appendValues(suffix.getColumn(index));
             prefix.sizeBytes = sizeBytes;
-            if (!isLarge && retainedPrefixes.size() + entries.size() - index <= MAX_RETAINED_COLUMN_COUNT) {
+            if (!isLarge && retainedPrefixes.size() + entries.size() - index <= maxRetainedCount) {
                 retainedPrefixes.add(prefix);
             }
         }

@@ -252,14 +252,19 @@ public final class Checkpoint {
         budget.addBytes(0);
         CheckpointChunk chunk = readChunk(storage, object);
         return chunk.getSegmentsList().stream()
-                .map(stored -> chargeSegment(storage, decodeSegment(storage, table, stored), budget, chargedPages))
+                .map(stored -> chargeSegment(
+                        storage, table.getDefinition(), decodeSegment(storage, table, stored), budget, chargedPages))
                 .toList();
     }
 
     private static TableSegment chargeSegment(
-            TableStorage storage, TableSegment decoded, LoadBudget budget, Set<SharedPages> chargedPages) {
+            TableStorage storage,
+            TableDefinition table,
+            TableSegment decoded,
+            LoadBudget budget,
+            Set<SharedPages> chargedPages) {
         TableSegment segment = decoded.getMemoryBytes() > 0 && budget.spillsRows(decoded.getTailHeapBytes())
-                ? decoded.spillRows(storage, MemoryChunk.MIN_SPILLED_BYTES)
+                ? decoded.spillRows(storage, table, MemoryChunk.MIN_SPILLED_BYTES)
                 : decoded;
         SharedPages pages = segment.getMask().findSharedPages();
         budget.addBytes(segment.getTailHeapBytes()

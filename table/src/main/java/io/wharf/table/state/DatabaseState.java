@@ -104,7 +104,7 @@ public final class DatabaseState implements DatabaseSnapshot {
         for (TableState table : tables.values()) {
             List<TableSegment> chunks = table.getTree().listMemorySegments(RowIdSpace.BULK.firstId);
             List<TableSegment> spilled = chunks.stream()
-                    .map(chunk -> chunk.spillRows(getStorage(), minChunkBytes))
+                    .map(chunk -> chunk.spillRows(getStorage(), table.getDefinition(), minChunkBytes))
                     .toList();
             if (!spilled.equals(chunks)) {
                 state = state.withTable(table.withTree(table.getTree().replaceSegments(spilled)));

@@ -1,6 +1,7 @@
 package io.wharf.table.state;
 
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeWidening;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -197,19 +198,25 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     long estimateHeapBytes() {
         long keyBytes = keyIndex.getKeyColumns().isEmpty() ? 0 : BYTES_PER_KEY * rowCount;
         return BYTES_PER_COLUMN * (buffer.getDefinitions().size() + 1)
-                + (buffer.isSpilled() ? 0 : sizeBytes + keyBytes);
+                + (buffer.isSpilled() ? estimatePartialRowBytes() : sizeBytes + keyBytes);
+    }
+
+    private long estimatePartialRowBytes() {
+        return partialRows == null ? 0 : partialRows.estimateHeapBytes();
     }
 
     boolean isSpilled() {
         return buffer.isSpilled();
     }
 
-    /** Returns an equal chunk whose rows are in {@code directory}, or this one if they cannot be written. */
-    MemoryChunk spillChunk(Path directory) {
+    /** Returns an equal chunk of {@code table} whose rows are in {@code directory}, or this one if they cannot be written. */
+    MemoryChunk spillChunk(Path directory, TableDefinition table) {
         List<ColumnDefinition> columns = buffer.getDefinitions();
         SpilledRows rows;
+        PartialRowList spilledPartialRows;
         try {
             rows = new SpilledRows(directory, decodeColumns(columns));
+            spilledPartialRows = partialRows == null ? null : partialRows.spillRows(directory, table);
         } catch (UncheckedIOException exception) {
             LOGGER.warn(
                     "Cannot spill {} bytes of unflushed rows to {}: {}", sizeBytes, directory, exception.getMessage());
@@ -219,7 +226,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
         ChunkKeyIndex index = new ChunkKeyIndex(keyColumns, 0, null);
         MemoryChunk chunk = new MemoryChunk(
                 ChunkBuffer.wrapSpilledRows(columns, rows),
-                null,
+                spilledPartialRows,
                 index,
                 keyRange,
                 firstRowId,
@@ -236,7 +243,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     /** Returns the size of the buffer's columns on this node, decoded or not. */
     long measureHeapBytes() {
-        return partialRows != null ? sizeBytes : buffer.measureHeapBytes();
+        return partialRows != null && !isSpilled() ? sizeBytes : buffer.measureHeapBytes() + estimatePartialRowBytes();
     }
 
     MemoryChunk sealChunk() {
@@ -379,11 +386,19 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     public ColumnVector getColumn(ColumnDefinition column) {
         // A query may hold this column of all chunks at once. Flushes and checkpoints hold one chunk, and are never
         // refused.
-        ChunkBuffer.Column stored = buffer.isSpilled() ? buffer.findColumn(column) : null;
-        if (stored != null && stored.needsReload()) {
+        if (!isSpilled()) {
+            return getVector(column, true);
+        }
+        ChunkBuffer.Column stored = buffer.findColumn(column);
+        boolean needsResolution = stored == null && partialRows != null && !partialRows.isResolved(column);
+        if (needsResolution || (stored != null && stored.needsReload())) {
             SpilledRows.requireFreeMemory();
         }
-        return getVector(column, true);
+        ColumnVector vector = getVector(column, true);
+        if (needsResolution) {
+            SpilledRows.chargeUntilCollected(vector, vector.getSizeBytes());
+        }
+        return vector;
     }
 
     @Override
@@ -438,7 +453,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
             // The keys of all spilled chunks need not fit in the heap.
             newIndex.setReloader(() -> buildKeyIndex(keyColumns));
             KeyRange range = KeyBatch.encodeKeys(decodeColumns(keyColumns)).computeRange();
-            return new MemoryChunk(buffer, null, newIndex, range, firstRowId, rowCount, sizeBytes, true);
+            return new MemoryChunk(buffer, partialRows, newIndex, range, firstRowId, rowCount, sizeBytes, true);
         }
         KeyRange newRange = appendKeys(newIndex, decodeColumns(keyColumns));
         return new MemoryChunk(buffer, partialRows, newIndex, newRange, firstRowId, rowCount, sizeBytes, true);

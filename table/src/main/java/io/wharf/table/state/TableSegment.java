@@ -1,6 +1,7 @@
 package io.wharf.table.state;
 
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.ColumnLists;
@@ -91,13 +92,10 @@ public final class TableSegment {
                 : 0;
     }
 
-    /** Returns this segment with its unflushed rows on the disk of {@code storage}, if they have {@code minBytes}. */
-    TableSegment spillRows(TableStorage storage, long minBytes) {
-        return rows instanceof MemoryChunk chunk
-                        && !chunk.isSpilled()
-                        && !chunk.isPartial()
-                        && chunk.getSizeBytes() >= minBytes
-                ? withRows(chunk.spillChunk(storage.getOptions().directory()))
+    /** Returns this segment of {@code table} with its unflushed rows on the disk of {@code storage}, if they have {@code minBytes}. */
+    TableSegment spillRows(TableStorage storage, TableDefinition table, long minBytes) {
+        return rows instanceof MemoryChunk chunk && !chunk.isSpilled() && chunk.getSizeBytes() >= minBytes
+                ? withRows(chunk.spillChunk(storage.getOptions().directory(), table))
                 : this;
     }
 

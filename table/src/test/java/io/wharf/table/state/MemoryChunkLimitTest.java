@@ -71,7 +71,7 @@ class MemoryChunkLimitTest {
                         .mapToObj(index -> List.of("x".repeat(16_000) + index))
                         .toList());
         SegmentRows chunk = MemoryChunk.createChunk(null, 0, columns, List.of(), LazyRows.wrapRows(rows))
-                .spillChunk(directory)
+                .spillChunk(directory, new TableDefinition(TABLE_ID, "public", "t", columns, List.of(), 1))
                 .withKeyColumns(columns);
         List<KeyIndex> indexes = new ArrayList<>();
         try {
