@@ -2,10 +2,13 @@
 
 **Found by** a model-run tester of clients.
 
-**Symptom.** The new column has the base type, so it accepts invalid values and lacks the domain's default.
+**Symptom.** The new column had the base type, so it accepted invalid values and lacked the domain's default. So did those of `SELECT INTO`, views and materialized views.
 
-**Cause.** `CreateBinder` takes the types of the query's outputs, which have no domain.
+**Cause.** `CreateBinder` took the types of the query's outputs, which have no domain.
 
-**Fix.** None yet. `DeclaredTypes` could trace an output to its column. That was not tried: the write would then refuse the NULLs of an outer join for a `NOT NULL` domain, which PostgreSQL stores.
+**Fix.** `DerivedDomains` gives each expression PostgreSQL's domain, and fields and bound queries carry it. It reads the syntax, because a cast to the base type leaves no node in the plan.
+An outer join can yield NULL in a `NOT NULL` domain, which PostgreSQL stores. So the new relation's rows are not tested, and an update or rewrite tests only the values that it assigns.
 
-**Test.** `createTableAsKeepsDomain` in `SchemaKnownIssuesTest`, expected to fail.
+**Cost.** Existing tables keep their base types. `CREATE OR REPLACE VIEW` cannot change a column's domain, as in PostgreSQL.
+
+**Test.** `domain_types.sql` of `DifferentialTest`.

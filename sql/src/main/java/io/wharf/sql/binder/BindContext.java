@@ -51,6 +51,7 @@ final class BindContext {
     private final TextForms textForms = new TextForms();
     private final TrailingSpaces trailingSpaces = new TrailingSpaces();
     private final DerivedCollations collations = new DerivedCollations();
+    private final DerivedDomains domains = new DerivedDomains();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
     private int groupingSetDepth;
@@ -211,6 +212,10 @@ final class BindContext {
         return cascadedRelationIds;
     }
 
+    DerivedDomains getDomains() {
+        return domains;
+    }
+
     DerivedCollations getCollations() {
         return collations;
     }
@@ -232,7 +237,7 @@ final class BindContext {
     /** Gives the values of {@code row} the names and collations of the columns of {@code table}. */
     List<Field> createFields(TableDefinition table, List<Expression> row) {
         collations.recordColumns(table.columns(), row);
-        return Field.createAll(Field.getColumnNames(table), row);
+        return Field.createAll(Field.getColumnNames(table), row, Field.getDomainIds(table.columns()));
     }
 
     Symbol createSymbol(SqlType type) {

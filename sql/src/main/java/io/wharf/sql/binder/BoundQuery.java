@@ -11,10 +11,23 @@ import java.util.stream.IntStream;
  * A query whose final projection is still open, so that its consumer can cast the outputs without a further node.
  *
  * @param outputs expressions over {@code input}; a literal or parameter may still have the type UNKNOWN
+ * @param domainIds see {@link DerivedDomains}; the outputs after its last element have no domain
  */
-record BoundQuery(Plan input, List<String> names, List<Expression> outputs) {
+record BoundQuery(Plan input, List<String> names, List<Expression> outputs, List<Long> domainIds) {
+    BoundQuery(Plan input, List<String> names, List<Expression> outputs) {
+        this(input, names, outputs, List.of());
+    }
+
     static BoundQuery of(Plan plan, List<String> names) {
         return new BoundQuery(plan, names, Field.referenceSymbols(plan.outputs()));
+    }
+
+    BoundQuery withDomains(List<Long> newDomainIds) {
+        return new BoundQuery(input, names, outputs, newDomainIds);
+    }
+
+    long getDomainId(int outputIndex) {
+        return outputIndex < domainIds.size() ? domainIds.get(outputIndex) : 0;
     }
 
     /** Returns the plan of the query, in which untyped outputs are text. */

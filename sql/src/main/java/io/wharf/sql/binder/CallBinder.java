@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.UserObject;
 import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.ExpressionSyntax.CallModifiers;
@@ -93,8 +94,16 @@ final class CallBinder {
         FunctionCalls functions = new FunctionCalls(binder);
         FunctionCalls.Match match = functions.findMatch(call);
         if (match != null) {
+            context.getDomains()
+                    .recordDomain(call, match.function().results().getFirst().domainId());
             return functions.expandScalar(match);
         }
+        Expression value = bindBuiltInCall(call);
+        context.getDomains().recordBuiltInCall(call);
+        return value;
+    }
+
+    private Expression bindBuiltInCall(FunctionCall call) {
         String name = resolveName(call);
         if ((name.chars().noneMatch(Character::isLetter) && !context.isInStoredText())
                 || name.startsWith(SketchAggregates.INTERNAL_PREFIX)) {
@@ -178,7 +187,7 @@ final class CallBinder {
             case "coalesce" -> new ConditionalBinder(binder).bindCoalesce(call.arguments());
             case "nullif" -> new ConditionalBinder(binder).createNullIf(binder.bindAll(call.arguments()));
             case "make_interval" -> createFunctionCall(name, bindIntervalArguments(call.arguments()));
-            case "pg_typeof" -> bindTypeOf(binder.bindAll(call.arguments()));
+            case "pg_typeof" -> bindTypeOf(call.arguments());
             case ColumnNames.ALIAS_RESULT_FUNCTION -> new CatalogCalls(binder).bindResultCall(call);
             case "merge_action" ->
                 Optional.ofNullable(binder.findMergeAction())
@@ -218,11 +227,15 @@ final class CallBinder {
                 .toList();
     }
 
-    /** The result depends on the type before coercion, which may be unknown or an OID alias type. */
-    private Expression bindTypeOf(List<Expression> arguments) {
+    /** The result depends on the type before coercion, which may be unknown, a domain or an OID alias type. */
+    private Expression bindTypeOf(List<ExpressionSyntax> syntaxes) {
+        List<Expression> arguments = binder.bindAll(syntaxes);
         Expression oid = createFunctionCall("pg_typeof", arguments);
         SqlType type = arguments.getFirst().type();
-        if (type.kind() == TypeKind.UNKNOWN || type.getClientOid() != type.getOid()) {
+        long domainId = context.getDomains().getDomainId(syntaxes.getFirst());
+        if (domainId != 0) {
+            oid = new Expression.Constant(SqlType.OID, (long) UserObject.computeOid(domainId));
+        } else if (type.kind() == TypeKind.UNKNOWN || type.getClientOid() != type.getOid()) {
             oid = new Expression.Constant(SqlType.OID, (long) type.getClientOid());
         }
         return new CatalogCalls(binder).applyAliasType(oid, "regtype");

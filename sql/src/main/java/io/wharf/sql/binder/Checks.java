@@ -133,20 +133,30 @@ final class Checks {
 
     /** Returns an expression that is true unless {@code row} violates a constraint of {@code table}, which is error 23514. */
     static Expression createTest(BindContext context, TableDefinition table, List<Expression> row) {
-        return createTest(context, table, row, index -> new Expression.IsNull(row.get(index)), List.of());
+        return createTest(
+                context, table, row, index -> new Expression.IsNull(row.get(index)), _ -> Expressions.TRUE, List.of());
     }
 
-    /** The same without {@code skippedChecks}, and with {@code nullTests} for whether the value at a column index is NULL. */
+    /** The same without {@code skippedChecks}, and with {@code nullTests} for whether the value at a column index is NULL, and {@code domainConditions} for whether its domain applies. */
     static Expression createTest(
             BindContext context,
             TableDefinition table,
             List<Expression> row,
             IntFunction<Expression> nullTests,
+            IntFunction<Expression> domainConditions,
             List<CheckConstraint> skippedChecks) {
         List<Expression.When> whens = new ArrayList<>();
         for (int index = 0; index < row.size(); index++) {
-            whens.addAll(new UserTypes(context)
-                    .listViolationBranches(row.get(index), table.columns().get(index)));
+            ColumnDefinition column = table.columns().get(index);
+            Expression applies = column.domainId() == 0 ? Expressions.TRUE : domainConditions.apply(index);
+            if (!applies.equals(Expressions.FALSE)) {
+                new UserTypes(context)
+                        .listViolationBranches(row.get(index), column)
+                        .forEach(branch -> whens.add(new Expression.When(
+                                WriteTarget.selectValue(
+                                        List.of(new Expression.When(applies, branch.condition())), Expressions.FALSE),
+                                branch.result())));
+            }
         }
         // NOT NULL takes precedence, and the table writer reports it.
         for (int index = 0; index < row.size(); index++) {

@@ -33,6 +33,7 @@ final class CommonTables {
         private final int id;
         private final QuerySyntax.NamedQuery syntax;
         private List<String> columnNames = List.of();
+        private List<Long> domainIds = List.of();
         private @Nullable Plan query;
         private boolean recursive;
         private boolean started;
@@ -73,18 +74,24 @@ final class CommonTables {
             List<Symbol> columns = context.createDerivedSymbols(
                     query.getOutputTypes(), List.of(Field.referenceSymbols(query.outputs())));
             return BoundQuery.of(
-                    isStep ? new Plan.InputRelation(getStepName(), columns) : new Plan.CommonTableScan(id, columns),
-                    columnNames);
+                            isStep
+                                    ? new Plan.InputRelation(getStepName(), columns)
+                                    : new Plan.CommonTableScan(id, columns),
+                            columnNames)
+                    .withDomains(domainIds);
         }
 
         private String getStepName() {
             return "WITH " + syntax.name().name();
         }
 
-        private void define(Plan plan, List<String> names) {
+        private void define(Plan plan, BoundQuery source) {
             query = plan;
+            domainIds = source.domainIds();
             columnNames = ColumnNames.applyAliases(
-                    names, syntax.columnNames(), "WITH query \"" + syntax.name().name() + "\"");
+                    source.names(),
+                    syntax.columnNames(),
+                    "WITH query \"" + syntax.name().name() + "\"");
         }
     }
 
@@ -190,7 +197,8 @@ final class CommonTables {
                 write.changes(),
                 write.returning().stream().map(ResultColumn::name).toList(),
                 Field.referenceSymbols(
-                        outputs.subList(outputs.size() - write.returning().size(), outputs.size())));
+                        outputs.subList(outputs.size() - write.returning().size(), outputs.size())),
+                context.getDomains().getReturningIds());
     }
 
     private BoundQuery bindDefinition(Entry entry, QuerySyntax definition, boolean mayRecurse) {
@@ -241,7 +249,7 @@ final class CommonTables {
         BoundQuery query = entry.syntax.query() instanceof WriteSyntax write
                 ? bindWrite(entry, write)
                 : bindDefinition(entry, (QuerySyntax) entry.syntax.query(), mayRecurse);
-        entry.define(query.toPlan(context), query.names());
+        entry.define(query.toPlan(context), query);
         entry.bound = true;
         boundEntries.add(entry);
         currentEntry = referencingEntry;
@@ -258,7 +266,9 @@ final class CommonTables {
             throw WharfException.createUnsupported("a volatile WITH query inside a recursive query");
         }
         return BoundQuery.of(
-                entry.recursive ? Plans.mapInputs(plan, nested::attachTo) : nested.attachTo(plan), query.names());
+                        entry.recursive ? Plans.mapInputs(plan, nested::attachTo) : nested.attachTo(plan),
+                        query.names())
+                .withDomains(query.domainIds());
     }
 
     /** Rejects a reference of {@code entry} to itself where {@code step} would not be monotonic in it. */
@@ -301,7 +311,7 @@ final class CommonTables {
                         .coerce(output, Coercions.removeModifiers(output.type()), CastContext.IMPLICIT))
                 .toList();
         Plan seedPlan = Projection.projectOutputs(context, seed.input(), outputs);
-        entry.define(seedPlan, seed.names());
+        entry.define(seedPlan, seed);
         BoundQuery step = QueryBinder.bindQuery(context, union.right(), termScope);
         if (entry.referenceCount == 0) {
             return QueryBinder.combineQueries(context, union, seed, step);
@@ -325,7 +335,9 @@ final class CommonTables {
             }
         }
         checkRecursiveTerm(entry, combined.input());
-        return combined;
+        // The step has assumed the domains of the seed for all rows, so one that it loses invalidates the others.
+        List<Long> domainIds = DerivedDomains.combineOutputs(seed, step);
+        return domainIds.equals(seed.domainIds()) ? combined.withDomains(domainIds) : combined;
     }
 
     /** Returns {@code plan} with the tables that are used once inlined, below a node that defines the others. */

@@ -51,6 +51,7 @@ final class ConditionalBinder {
         results.addFirst(
                 syntax.otherwise() == null ? Coercions.createNull(SqlType.UNKNOWN) : binder.bind(syntax.otherwise()));
         SqlType type = coercions.selectCommonType(results, "CASE");
+        context.getDomains().recordCase(syntax);
         List<Expression> typedResults = coercions.coerceAll(results, type, CastContext.IMPLICIT);
         if (operand == null) {
             return createCase(tests, typedResults, type);

@@ -1,6 +1,7 @@
 package io.wharf.sql.binder;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -254,22 +255,30 @@ final class CreateBinder {
         }
     }
 
-    /** Returns the table that has the columns of {@code query}, whose names are {@code names}. */
+    /** Returns the table that has the columns of {@code query}, whose plan is {@code plan}. */
     private TableDefinition defineColumns(
             SchemaSyntax.NewRelation relation,
             List<Identifier> aliases,
-            List<String> names,
-            Plan query,
+            BoundQuery query,
+            Plan plan,
             DeclaredTypes declaredTypes) {
+        List<String> names = query.names();
         if (aliases.size() > names.size()) {
             throw new WharfException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
         TableBuilder builder = startTable(relation);
         Iterator<SqlType> types = declaredTypes.findColumnTypes().iterator();
-        Iterator<Expression> outputs = Field.referenceSymbols(query.outputs()).iterator();
+        Iterator<Expression> outputs = Field.referenceSymbols(plan.outputs()).iterator();
         ColumnNames.applyAliases(names, aliases, "query")
                 .forEach(name -> builder.addColumn(
                         name, types.next(), false, null, context.getCollations().isAscii(List.of(outputs.next()))));
+        Streams.forEachPair(
+                builder.build().columns().stream(),
+                query.domainIds().stream(),
+                (column, domainId) -> new UserTypes(context)
+                        .findDomain(domainId)
+                        .ifPresent(domain -> builder.replaceColumn(
+                                column.name(), base -> base.withType(domain.getValueType(), domainId))));
         return builder.build();
     }
 
@@ -282,11 +291,7 @@ final class CreateBinder {
                     .withHint("Cast the value to text.");
         }
         TableDefinition table = completeDefinition.apply(defineColumns(
-                create.relation(),
-                create.columnNames(),
-                query.names(),
-                plan,
-                DeclaredTypes.createForResult(context, plan)));
+                create.relation(), create.columnNames(), query, plan, DeclaredTypes.createForResult(context, plan)));
         Command.ChangeSchema change = createRelation(
                 !table.isMaterializedView() ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW",
                 table,
@@ -295,7 +300,11 @@ final class CreateBinder {
         return new Command.CreateTableAs(
                 change,
                 inserts
-                        ? InsertBinder.createInsert(context, table, List.of(), BoundQuery.of(plan, query.names()))
+                        ? InsertBinder.createInsert(
+                                context,
+                                new WriteTarget(context, table, null).skipDomainChecks(_ -> true),
+                                List.of(),
+                                BoundQuery.of(plan, query.names()))
                         : null);
     }
 
@@ -316,7 +325,7 @@ final class CreateBinder {
         TableDefinition shape = defineColumns(
                 new SchemaSyntax.NewRelation(create.relation().name(), temporary, false),
                 create.columnNames(),
-                query.names(),
+                query,
                 plan,
                 DeclaredTypes.createForView(context, plan));
         RelationDefinition replaced = create.orReplace()
@@ -356,7 +365,13 @@ final class CreateBinder {
                 throw new WharfException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change name of view column \"" + before.name() + "\" to \"" + after.name() + "\"");
-            } else if (!before.type().equals(after.type())
+            } else if (before.domainId() != after.domainId()
+                    && relations.expandView((ViewDefinition) replaced).getDomainId(index) != after.domainId()) {
+                throw new WharfException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "cannot change data type of view column \"" + before.name() + "\" from or to a domain");
+            } else if (after.domainId() == 0
+                    && !before.type().equals(after.type())
                     && !deriveColumnTypes((ViewDefinition) replaced).get(index).equals(after.type())) {
                 throw new WharfException(
                         SqlState.INVALID_TABLE_DEFINITION,

@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.ast.ColumnNames;
 import io.wharf.sql.ast.ExpressionSyntax;
@@ -137,14 +138,17 @@ final class ExpressionBinder {
                 try {
                     context.getRelations().recordStar(star, scope);
                     scope.expandStar(star.qualifier())
-                            .forEach(field ->
-                                    fields.add(new Field(field.name(), referenceField(field.value(), star.offset()))));
+                            .forEach(field -> fields.add(new Field(
+                                    field.name(), referenceField(field.value(), star.offset()), field.domainId())));
                 } catch (WharfException error) {
                     throw context.locateError(error, star.offset());
                 }
             } else {
                 Expression value = bind(item.expression());
-                fields.add(new Field(ColumnNames.deriveName(item, context.getSubqueryNames()), value));
+                fields.add(new Field(
+                        ColumnNames.deriveName(item, context.getSubqueryNames()),
+                        value,
+                        context.getDomains().getDomainId(item.expression())));
             }
         }
         return fields;
@@ -192,10 +196,9 @@ final class ExpressionBinder {
                 yield bind(new ExpressionSyntax.TypeCast(untyped, type, offset));
             }
             case ExpressionSyntax.ColumnReference column ->
-                referenceField(scope.resolveColumn(column.name()), column.offset());
+                referenceField(resolveColumn(column, column.name()), column.offset());
             case ExpressionSyntax.Operator operator -> bindOperator(LegacySpellings.convertOperator(context, operator));
-            case ExpressionSyntax.FunctionCall call ->
-                new CallBinder(this).bindCall(LegacySpellings.convertCall(context, call));
+            case ExpressionSyntax.FunctionCall call -> bindCall(call);
             case ExpressionSyntax.Logical logical -> bindLogical(logical);
             case ExpressionSyntax.Negation negation -> {
                 Expression operand = bindCondition(negation.operand(), "NOT");
@@ -226,12 +229,33 @@ final class ExpressionBinder {
         };
     }
 
+    private Expression resolveColumn(ExpressionSyntax reference, QualifiedName name) {
+        Field field = scope.resolveColumn(name);
+        context.getDomains().recordDomain(reference, field.domainId());
+        return field.value();
+    }
+
+    private Expression bindCall(ExpressionSyntax.FunctionCall call) {
+        ExpressionSyntax.FunctionCall converted = LegacySpellings.convertCall(context, call);
+        Expression value = new CallBinder(this).bindCall(converted);
+        // With an array of fractions, percentile_disc returns an array.
+        context.getDomains()
+                .recordDomain(
+                        call,
+                        new UserTypes(context)
+                                .findDomain(context.getDomains().getDomainId(converted))
+                                .filter(domain -> domain.getValueType().isSameType(value.type()))
+                                .map(TypeDefinition::id)
+                                .orElse(0L));
+        return value;
+    }
+
     private Expression bindParameter(ExpressionSyntax.ParameterReference parameter) {
         // Stored text has no parameters of its own, except that a catalog function's arguments are fields with such
         // names.
         if (context.isInStoredText() || context.isInFunction()) {
             return context.repeatExpression(
-                    scope.resolveColumn(new QualifiedName(List.of("$" + parameter.number()), parameter.offset())));
+                    resolveColumn(parameter, new QualifiedName(List.of("$" + parameter.number()), parameter.offset())));
         }
         Expression value = context.getParameters().referenceParameter(parameter.number());
         return Enums.isEnum(value) ? new Enums(context).convertText(value, value.type()) : value;
@@ -241,6 +265,7 @@ final class ExpressionBinder {
         if (cast.type().findScalarName() != null && cast.type().getEnumId() == 0) {
             UserTypes types = new UserTypes(context);
             ColumnDefinition target = types.defineValue("", cast.type());
+            context.getDomains().recordDomain(cast, target.domainId());
             if (isDomainParameter(cast.operand(), target)) {
                 return types.checkDomain(
                         coercions.coerce(bind(cast.operand()), target.type(), CastContext.ASSIGNMENT), target);
@@ -322,6 +347,7 @@ final class ExpressionBinder {
         Expression operand = context.lowerToOperand(bind(collate.operand()), "COLLATE " + collate.collationName());
         Collations.checkCollation(collate.collationName(), operand.type());
         context.getCollations().recordClause(operand, collate.collationName());
+        context.getDomains().recordDomain(collate, context.getDomains().getDomainId(collate.operand()));
         return operand;
     }
 
@@ -457,7 +483,7 @@ final class ExpressionBinder {
         }
         if (quantified.right() instanceof ExpressionSyntax.Subquery subquery
                 && subquery.kind() == SubqueryKind.SCALAR) {
-            return testEachRow(quantified, left, bindSingleColumnQuery(subquery.query()));
+            return testEachRow(quantified, left, bindSingleColumnQuery(subquery));
         }
         Expression bound = bind(quantified.right());
         Expression array = Coercions.isUnknown(bound)
@@ -502,20 +528,22 @@ final class ExpressionBinder {
             return new Expression.Exists(QueryBinder.bindQuery(context, subquery.query(), scope.withClause(clause))
                     .toPlan(context));
         }
-        Plan query = bindSingleColumnQuery(subquery.query());
+        Plan query = bindSingleColumnQuery(subquery);
         SqlType type = query.outputs().getFirst().type();
         return subquery.kind() == SubqueryKind.ARRAY
                 ? new Expression.ArraySubquery(createArrayType(type), query)
                 : new Expression.ScalarSubquery(type, query);
     }
 
-    private Plan bindSingleColumnQuery(QuerySyntax syntax) {
+    private Plan bindSingleColumnQuery(ExpressionSyntax.Subquery subquery) {
+        QuerySyntax syntax = subquery.query();
         BoundQuery bound = QueryBinder.bindQuery(context, syntax, scope.withClause(clause));
         Plan query = bound.toPlan(context);
         if (query.outputs().size() != 1) {
             throw new WharfException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
         }
         context.getSubqueryNames().put(syntax, bound.names().getFirst());
+        context.getDomains().recordDomain(subquery, subquery.kind() == SubqueryKind.SCALAR ? bound.getDomainId(0) : 0);
         return query;
     }
 

@@ -121,7 +121,9 @@ final class FromBinder {
         return new Source(
                 plan,
                 nameColumns(
-                        Field.createAll(query.names(), Field.referenceSymbols(plan.outputs())), alias, defaultName));
+                        Field.createAll(query.names(), Field.referenceSymbols(plan.outputs()), query.domainIds()),
+                        alias,
+                        defaultName));
     }
 
     /** Each row is chosen independently. With a seed, that depends on its primary key, or without one on all its values. */
@@ -184,7 +186,8 @@ final class FromBinder {
                                 fields.stream().map(Field::name).toList(),
                                 alias.columnNames(),
                                 "table \"" + alias.name() + "\""),
-                        fields.stream().map(Field::value).toList());
+                        fields.stream().map(Field::value).toList(),
+                        Lists.transform(fields, Field::domainId));
     }
 
     private Source bindNamedTable(TableSyntax.NamedTable table) {
@@ -195,7 +198,10 @@ final class FromBinder {
             BoundQuery scan = commonTable.createScan();
             return new Source(
                     scan.input(),
-                    nameColumns(Field.createAll(scan.names(), scan.outputs()), alias, name.getLastPart()));
+                    nameColumns(
+                            Field.createAll(scan.names(), scan.outputs(), scan.domainIds()),
+                            alias,
+                            name.getLastPart()));
         }
         RelationResolver relations = context.getRelations();
         RelationDefinition relation = relations.resolveTarget(name, SchemaSyntax.ObjectKind.TABLE);
@@ -323,8 +329,14 @@ final class FromBinder {
         if (table.withOrdinality()) {
             names.add("ordinality");
         }
-        List<Field> fields =
-                renameFields(Field.createAll(names, Field.referenceSymbols(plan.outputs())), table.alias());
+        List<Field> fields = renameFields(
+                Field.createAll(
+                        names,
+                        Field.referenceSymbols(plan.outputs()),
+                        match != null
+                                ? Field.getDomainIds(match.function().results())
+                                : List.of(context.getDomains().getDomainId(table.call()))),
+                table.alias());
         return new Source(
                 plan,
                 Namespace.of(new Namespace.Relation(

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -39,8 +40,31 @@ final class FunctionCalls {
     /** The built-in functions that are newer than the first release with SQL functions. In a body of that release, such a name meant a user's function. */
     private static final Set<String> LATER_BUILT_IN_NAMES = Set.of("crc32");
 
-    /** {@code arguments} lacks the indexes of the parameters that take their defaults. */
-    record Match(FunctionDefinition function, Map<Integer, Expression> arguments) {
+    /** {@code arguments} and their {@code domainIds} lack the indexes of the parameters that take their defaults. */
+    record Match(FunctionDefinition function, Map<Integer, Expression> arguments, Map<Integer, Long> domainIds) {
+        /** Returns whether each argument has the type of its parameter, a domain included. */
+        boolean isExact() {
+            return countArguments(SqlType::isSameType) == arguments.size()
+                    && domainIds.entrySet().stream()
+                            .allMatch(entry ->
+                                    function.parameters().get(entry.getKey()).domainId() == entry.getValue());
+        }
+
+        boolean hasDomainArgument() {
+            return domainIds.values().stream().anyMatch(domainId -> domainId != 0);
+        }
+
+        /** As {@link #countArguments}, without the parameters of a domain. */
+        long countBaseArguments(BiPredicate<SqlType, SqlType> testTypes) {
+            return new Match(
+                            function,
+                            Maps.filterKeys(
+                                    arguments,
+                                    index -> function.parameters().get(index).domainId() == 0),
+                            domainIds)
+                    .countArguments(testTypes);
+        }
+
         boolean returnsSet() {
             return function.attributes().contains(FunctionDefinition.Attribute.RETURNS_SET);
         }
@@ -54,12 +78,14 @@ final class FunctionCalls {
         }
     }
 
-    private static final Comparator<Match> MATCH_ORDER = Comparator.<Match>comparingLong(
-                    match -> match.countArguments(SqlType::isSameType))
+    /** As in PostgreSQL, a parameter of a domain counts only in an exact match. The last key decides some calls that are ambiguous there. */
+    private static final Comparator<Match> MATCH_ORDER = Comparator.comparing(Match::isExact)
+            .thenComparingLong(match -> match.countBaseArguments(SqlType::isSameType))
             .thenComparingLong(match -> match.countArguments((source, target) ->
                     source.kind() == TypeKind.UNKNOWN && Comparisons.isDirectlyComparable(target, SqlType.TEXT)))
-            .thenComparingLong(match -> match.countArguments((_, target) ->
-                    Stream.of(SqlType.TEXT, SqlType.DOUBLE, SqlType.TIMESTAMPTZ).anyMatch(target::isSameType)));
+            .thenComparingLong(match -> match.countBaseArguments((_, target) ->
+                    Stream.of(SqlType.TEXT, SqlType.DOUBLE, SqlType.TIMESTAMPTZ).anyMatch(target::isSameType)))
+            .thenComparingLong(match -> match.countArguments(SqlType::isSameType));
 
     private final ExpressionBinder binder;
     private final BindContext context;
@@ -101,6 +127,9 @@ final class FunctionCalls {
     }
 
     private boolean prefersBuiltIn(Match match, List<SqlType> types) {
+        if (match.isExact() && match.hasDomainArgument() && !context.isInUnresolvedBody()) {
+            return false;
+        }
         try {
             // In a body of an earlier release, such a call meant the built-in function.
             if (!context.isInUnresolvedBody()
@@ -121,11 +150,11 @@ final class FunctionCalls {
         }
     }
 
-    private static Optional<Match> matchArguments(
+    private Optional<Match> matchArguments(
             FunctionDefinition function, ExpressionSyntax.FunctionCall call, List<Expression> values) {
         List<String> names =
                 function.parameters().stream().map(ColumnDefinition::name).toList();
-        Match match = new Match(function, new HashMap<>());
+        Match match = new Match(function, new HashMap<>(), new HashMap<>());
         for (int position = 0; position < values.size(); position++) {
             int index = call.arguments().get(position) instanceof ExpressionSyntax.NamedArgument named
                     ? names.indexOf(named.name())
@@ -133,6 +162,10 @@ final class FunctionCalls {
             if (index < 0 || index >= names.size() || match.arguments().put(index, values.get(position)) != null) {
                 return Optional.empty();
             }
+            match.domainIds()
+                    .put(
+                            index,
+                            context.getDomains().getDomainId(call.arguments().get(position)));
         }
         return Optional.of(match)
                 .filter(_ -> IntStream.range(0, names.size())
@@ -271,8 +304,9 @@ final class FunctionCalls {
     static Scope createParameterScope(FunctionDefinition function, List<Expression> arguments) {
         List<Field> fields = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
-            fields.add(new Field("$" + (index + 1), arguments.get(index)));
-            fields.add(new Field(function.parameters().get(index).name(), arguments.get(index)));
+            ColumnDefinition parameter = function.parameters().get(index);
+            fields.add(new Field("$" + (index + 1), arguments.get(index), parameter.domainId()));
+            fields.add(fields.getLast().withName(parameter.name()));
         }
         return Scope.EMPTY.createChild(Namespace.of(function.functionName(), fields));
     }

@@ -79,12 +79,13 @@ final class JsonRecordBinder {
                     context.getCoercions().coerce(value, type, CastContext.ASSIGNMENT), columns.get(values.size())));
         }
         if (!syntax.withOrdinality()) {
-            return new BoundQuery(projection.build(), names, values);
+            return new BoundQuery(projection.build(), names, values, Field.getDomainIds(columns));
         }
         values.add(ordinality);
         return new BoundQuery(
                 projection.build(),
                 Stream.concat(names.stream(), Stream.of("ordinality")).toList(),
-                values);
+                values,
+                Field.getDomainIds(columns));
     }
 }

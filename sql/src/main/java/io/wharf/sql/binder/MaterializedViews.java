@@ -53,7 +53,7 @@ record MaterializedViews(BindContext context) {
                         change,
                         InsertBinder.createInsert(
                                 context,
-                                table,
+                                new WriteTarget(context, table, null).skipDomainChecks(_ -> true),
                                 List.of(),
                                 context.getRelations().expandAsOwner(view)))
                 : change;

@@ -117,7 +117,10 @@ final class PolicyBinder {
         Namespace.Relation relation = new Namespace.Relation(
                 condition.table().writtenName(),
                 Namespace.UNKNOWN_SCHEMA,
-                ViewDependencies.restoreFields(condition.table(), table, row),
+                ViewDependencies.restoreFields(
+                        condition.table(),
+                        table,
+                        Field.createAll(Field.getColumnNames(table), row, Field.getDomainIds(table.columns()))),
                 List.of());
         return context.getRelations()
                 .expandCondition(

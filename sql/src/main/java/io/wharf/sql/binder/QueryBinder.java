@@ -43,11 +43,11 @@ final class QueryBinder {
         }
         Projection projection = new Projection(context, bound.input());
         List<Expression> outputs = bound.projectTypedOutputs(projection);
-        return new BoundQuery(commonTables.attachTo(projection.build()), bound.names(), outputs);
+        return new BoundQuery(commonTables.attachTo(projection.build()), bound.names(), outputs, bound.domainIds());
     }
 
     private static BoundQuery orderResult(BindContext context, BoundQuery body, QuerySyntax query, Scope scope) {
-        List<Field> fields = Field.createAll(body.names(), body.outputs());
+        List<Field> fields = Field.createAll(body.names(), body.outputs(), body.domainIds());
         SelectList selectList = new SelectList(context, fields);
         selectList.bindOrderBy(
                 query.orderBy(),
@@ -84,11 +84,15 @@ final class QueryBinder {
                 .toList();
         rows.replaceAll(row -> context.getCoercions().coerceArguments(row, types));
         return BoundQuery.of(
-                context.isSourceTemplate() && values.rows() instanceof ListedRows
-                        ? createListedRelation(context, context.createDerivedSymbols(types, rows))
-                        : new Plan.Values(context.createDerivedSymbols(types, rows), rows),
-                IntStream.rangeClosed(1, columnCount)
-                        .mapToObj(number -> "column" + number)
+                        context.isSourceTemplate() && values.rows() instanceof ListedRows
+                                ? createListedRelation(context, context.createDerivedSymbols(types, rows))
+                                : new Plan.Values(context.createDerivedSymbols(types, rows), rows),
+                        IntStream.rangeClosed(1, columnCount)
+                                .mapToObj(number -> "column" + number)
+                                .toList())
+                .withDomains(IntStream.range(0, columnCount)
+                        .mapToObj(index -> context.getDomains()
+                                .findCommonId(values.rows().stream().map(row -> row.get(index))))
                         .toList());
     }
 
@@ -122,12 +126,13 @@ final class QueryBinder {
         Plan rightPlan =
                 Projection.projectOutputs(context, right.input(), coercions.coerceArguments(right.outputs(), types));
         return BoundQuery.of(
-                new Plan.SetOperation(
-                        combination.operator(),
-                        combination.all(),
-                        leftPlan,
-                        rightPlan,
-                        context.createDerivedSymbols(types, List.of(left.outputs(), right.outputs()))),
-                left.names());
+                        new Plan.SetOperation(
+                                combination.operator(),
+                                combination.all(),
+                                leftPlan,
+                                rightPlan,
+                                context.createDerivedSymbols(types, List.of(left.outputs(), right.outputs()))),
+                        left.names())
+                .withDomains(DerivedDomains.combineOutputs(left, right));
     }
 }

@@ -372,13 +372,17 @@ final class RelationResolver {
             }
         }
         return findDependency(name)
-                .map(dependency -> ViewDependencies.restoreFields(dependency, relation, columns.outputs()))
+                .map(dependency ->
+                        ViewDependencies.restoreFields(dependency, relation, listCurrentFields(relation, columns)))
                 .orElseGet(() -> listCurrentFields(relation, columns));
     }
 
     static List<Field> listCurrentFields(RelationDefinition relation, BoundQuery columns) {
         return Field.createAll(
-                relation.columns().isEmpty() ? columns.names() : Field.getColumnNames(relation), columns.outputs());
+                relation.columns().isEmpty() ? columns.names() : Field.getColumnNames(relation),
+                columns.outputs(),
+                // The stored columns of a view of an earlier release have no domains.
+                relation instanceof ViewDefinition ? columns.domainIds() : Field.getDomainIds(relation.columns()));
     }
 
     ViewDependencies getDependencies() {
@@ -410,7 +414,7 @@ final class RelationResolver {
         if (enclosingView == null) {
             context.getDefinitionPlans().add(plan);
         }
-        return BoundQuery.of(addSecurityBarrier(plan), query.names());
+        return BoundQuery.of(addSecurityBarrier(plan), query.names()).withDomains(query.domainIds());
     }
 
     /** The barrier is below the select list of {@code view}, which removes no row. */

@@ -60,7 +60,7 @@ record Scope(
         return entry != null || parent == null ? entry : parent.findCommonTable(name);
     }
 
-    Expression resolveColumn(QualifiedName name) {
+    Field resolveColumn(QualifiedName name) {
         String columnName = name.getLastPart();
         if (name.getQualifier() != null) {
             Namespace.Relation relation =
@@ -72,7 +72,7 @@ record Scope(
                         SqlState.UNDEFINED_COLUMN,
                         "column " + name.getQualifier() + "." + columnName + " does not exist");
             }
-            return field.value();
+            return field;
         }
         boolean namesRelation = false;
         for (Scope scope = this; scope != null; scope = scope.parent) {
@@ -85,7 +85,7 @@ record Scope(
                         columnName);
             }
             if (field != null) {
-                return field.value();
+                return field;
             }
             namesRelation |= scope.namespace.hasRelation(columnName);
         }
@@ -96,7 +96,7 @@ record Scope(
         if (!relation.scalar()) {
             throw WharfException.createUnsupported("a whole-row reference outside a JSON function");
         }
-        return relation.fields().getFirst().value();
+        return relation.fields().getFirst();
     }
 
     /** Returns the columns that {@code qualifier.*} stands for. */

@@ -30,6 +30,7 @@ final class SelectList {
 
     private final BindContext context;
     private final List<String> names;
+    private final List<Long> domainIds;
     private final List<Expression> expressions;
     private final List<SortIndex> orderBy = new ArrayList<>();
     private final Map<Symbol, Expression> firstCalls = new HashMap<>(0);
@@ -38,6 +39,7 @@ final class SelectList {
     SelectList(BindContext context, List<Field> fields) {
         this.context = context;
         this.names = fields.stream().map(Field::name).toList();
+        this.domainIds = fields.stream().map(Field::domainId).toList();
         this.expressions = new ArrayList<>(fields.stream().map(Field::value).toList());
     }
 
@@ -208,7 +210,7 @@ final class SelectList {
 
     /** Builds the query from the rows over which the expressions are evaluated. LIMIT may refer to {@code outer}. */
     BoundQuery buildQuery(Plan input, QuerySyntax syntax, Scope outer) {
-        BoundQuery unordered = new BoundQuery(input, names, expressions);
+        BoundQuery unordered = new BoundQuery(input, names, expressions, domainIds);
         boolean limited = syntax.limit() != null || syntax.skip() != null;
         if (orderBy.isEmpty() && distinctOn == null && !limited) {
             return unordered;
@@ -235,7 +237,7 @@ final class SelectList {
             plan = new Plan.Limit(
                     plan, bindRowCount(syntax.limit(), "LIMIT", outer), bindRowCount(syntax.skip(), "OFFSET", outer));
         }
-        return new BoundQuery(plan, names, columns.subList(0, names.size()));
+        return new BoundQuery(plan, names, columns.subList(0, names.size()), domainIds);
     }
 
     private Expression bindRowCount(@Nullable ExpressionSyntax syntax, String clauseName, Scope outer) {

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The ALTER COLUMN TYPE actions of one statement. Unless all of them widen, the statement rewrites the table. */
@@ -132,11 +133,20 @@ final class TypeChanges {
                         && table.columns().stream().anyMatch(column::hasSameValues))
                 .map(ColumnDefinition::id)
                 .collect(Collectors.toSet());
-        WriteTarget target = new WriteTarget(context, altered, null).keepGeneratedValues(keptIds);
+        WriteTarget target = new WriteTarget(context, altered, null)
+                .keepGeneratedValues(keptIds)
+                .skipDomainChecks(index -> keepsDomainValues(altered.columns().get(index)));
         target.skipChecks(altered.checks().stream()
                 .filter(check -> isUnaffected(check, altered))
                 .toList());
         return InsertBinder.createInsert(context, target, List.of(), new BoundQuery(scan, List.of(), newRow));
+    }
+
+    private boolean keepsDomainValues(ColumnDefinition column) {
+        return column.generation() == null
+                && IntStream.range(0, oldRow.size())
+                        .anyMatch(index -> table.columns().get(index).domainId() == column.domainId()
+                                && oldRow.get(index).equals(newValues.get(column.id())));
     }
 
     /** Returns whether the stored rows have passed {@code check} with the values that they keep. It may be false by now, if it depends on the time. */

@@ -55,13 +55,11 @@ record UserTypes(BindContext context) {
         throw context.createError(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist", name.offset());
     }
 
-    private Optional<TypeDefinition> findDomain(ColumnDefinition column) {
-        return column.domainId() == 0
+    /** The result is empty for 0, and for a domain of a past table that has been dropped since. */
+    Optional<TypeDefinition> findDomain(long domainId) {
+        return domainId == 0
                 ? Optional.empty()
-                : context.getEnvironment()
-                        .catalog()
-                        .findRelation(column.domainId())
-                        .map(TypeDefinition.class::cast);
+                : context.getEnvironment().catalog().findRelation(domainId).map(TypeDefinition.class::cast);
     }
 
     /** Returns the default of {@code column}, or else that of its domain. */
@@ -69,7 +67,7 @@ record UserTypes(BindContext context) {
     String findDefaultSql(ColumnDefinition column) {
         return column.defaultSql() != null
                 ? column.defaultSql()
-                : findDomain(column)
+                : findDomain(column.domainId())
                         .map(TypeDefinition::base)
                         .map(this::findDefaultSql)
                         .orElse(null);
@@ -96,7 +94,7 @@ record UserTypes(BindContext context) {
 
     /** Returns the branches of a CASE that raise an error if {@code value} is invalid for the enum or domain of {@code column}. */
     List<Expression.When> listViolationBranches(Expression value, ColumnDefinition column) {
-        TypeDefinition domain = findDomain(column).orElse(null);
+        TypeDefinition domain = findDomain(column.domainId()).orElse(null);
         if (domain == null) {
             return column.type().getEnumId() == 0
                     ? List.of()

@@ -26,8 +26,10 @@ final class UsingColumns {
                 : join.usingColumns().stream().map(Identifier::name).toList();
         Coercions coercions = context.getCoercions();
         for (String name : names) {
-            Expression left = resolveColumn(leftFields, name, "left");
-            Expression right = resolveColumn(rightFields, name, "right");
+            Field leftField = resolveColumn(leftFields, name, "left");
+            Field rightField = resolveColumn(rightFields, name, "right");
+            Expression left = leftField.value();
+            Expression right = rightField.value();
             if (Scope.findField(fields, name) != null) {
                 throw new WharfException(
                         SqlState.DUPLICATE_COLUMN,
@@ -48,21 +50,22 @@ final class UsingColumns {
                         case LEFT -> sides.getFirst();
                         case RIGHT -> sides.getLast();
                         case FULL -> new Expression.Coalesce(type, sides);
-                    }));
+                    },
+                    DerivedDomains.combineIds(leftField.domainId(), rightField.domainId())));
         }
         Stream.concat(leftFields.stream(), rightFields.stream())
                 .filter(field -> !names.contains(field.name()))
                 .forEach(fields::add);
     }
 
-    private static Expression resolveColumn(List<Field> fields, String name, String side) {
+    private static Field resolveColumn(List<Field> fields, String name, String side) {
         Field field = Scope.findField(fields, name);
         if (field == null) {
             throw new WharfException(
                     SqlState.UNDEFINED_COLUMN,
                     "column \"" + name + "\" specified in USING clause does not exist in " + side + " table");
         }
-        return field.value();
+        return field;
     }
 
     Expression getCondition() {

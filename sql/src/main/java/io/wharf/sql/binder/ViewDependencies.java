@@ -59,16 +59,14 @@ final class ViewDependencies {
 
     /** Returns the fields that {@code dependency} had, given the present {@code columns} of its {@code relation}. */
     static List<Field> restoreFields(
-            ViewDefinition.Dependency dependency, RelationDefinition relation, List<Expression> columns) {
+            ViewDefinition.Dependency dependency, RelationDefinition relation, List<Field> columns) {
         List<Integer> columnIds =
                 relation.columns().stream().map(ColumnDefinition::id).toList();
         // A dropped column is one that the view does not use; it only keeps its position.
         return dependency.columns().stream()
-                .map(column -> new Field(
-                        column.name(),
-                        columnIds.contains(column.id())
-                                ? columns.get(columnIds.indexOf(column.id()))
-                                : Coercions.createNull(SqlType.TEXT)))
+                .map(column -> columnIds.contains(column.id())
+                        ? columns.get(columnIds.indexOf(column.id())).withName(column.name())
+                        : new Field(column.name(), Coercions.createNull(SqlType.TEXT)))
                 .toList();
     }
 

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,6 +67,7 @@ final class WriteTarget {
     private Set<Integer> keptColumnIds = Set.of();
     private boolean keepsUniqueKeys;
     private List<CheckConstraint> skippedChecks = List.of();
+    private IntPredicate skipsDomainCheck = _ -> false;
 
     private final List<Expression> namedValues = new ArrayList<>();
     private TablePolicies policies;
@@ -103,6 +105,12 @@ final class WriteTarget {
     /** Exempts the new rows from {@code checks}. */
     void skipChecks(List<CheckConstraint> checks) {
         skippedChecks = checks;
+    }
+
+    /** Exempts the columns at the indexes that {@code hasDomainValues} accepts, whose values have their domain as their type already. */
+    WriteTarget skipDomainChecks(IntPredicate hasDomainValues) {
+        skipsDomainCheck = hasDomainValues;
+        return this;
     }
 
     TablePolicies getPolicies() {
@@ -367,6 +375,7 @@ final class WriteTarget {
                         context, outer.createChild(namespace), new Clause("RETURNING", null, null, null, mergeAction))
                 .bindSelectItems(returning);
         fields.forEach(field -> outputs.add(field.value()));
+        context.getDomains().recordReturning(fields);
         return new BoundQuery(
                 projection.build(), fields.stream().map(Field::name).toList(), outputs);
     }
@@ -382,12 +391,29 @@ final class WriteTarget {
         return this;
     }
 
-    /** Returns whether {@code change} assigns the generated {@code column}, or a column that it reads. The action of a foreign key has no SET clause. */
+    /** The action of a foreign key has no SET clause. */
+    private boolean assignsColumn(RowChange change, int index) {
+        return assignedIndexes.isEmpty()
+                ? !change.newRow().get(index).equals(change.oldRow().get(index))
+                : assignedIndexes.get(index);
+    }
+
+    /** Returns the condition under which the value at {@code index} is tested against its domain. A stored one may be the NULL of an outer join. */
+    private Expression testNewDomainValue(RowChange change, int index) {
+        if (skipsDomainCheck.test(index)) {
+            return Expressions.FALSE;
+        }
+        return change.deletedAddress() instanceof Expression.Constant
+                        || table.columns().get(index).generation() != null
+                        || assignsColumn(change, index)
+                ? Expressions.TRUE
+                : new Expression.IsNull(change.deletedAddress());
+    }
+
+    /** Returns whether {@code change} assigns the generated {@code column}, or a column that it reads. */
     private boolean assignsInput(RowChange change, ColumnDefinition column) {
         return IntStream.range(0, table.columns().size())
-                .filter(index -> assignedIndexes.isEmpty()
-                        ? !change.newRow().get(index).equals(change.oldRow().get(index))
-                        : assignedIndexes.get(index))
+                .filter(index -> assignsColumn(change, index))
                 .mapToObj(table.columns()::get)
                 .anyMatch(source -> source.equals(column)
                         || new GeneratedColumns(context, table)
@@ -436,7 +462,14 @@ final class WriteTarget {
                 : new Expression.IsNull(row.get(index));
         Expression test = selectValue(
                 List.of(new Expression.When(
-                        newRowTest.apply(row), Checks.createTest(context, table, row, nullTests, skippedChecks))),
+                        newRowTest.apply(row),
+                        Checks.createTest(
+                                context,
+                                table,
+                                row,
+                                nullTests,
+                                index -> testNewDomainValue(change, index),
+                                skippedChecks))),
                 Expressions.FALSE);
         for (Expression zoneTest : IndexZones.listRowTests(context, table, row)) {
             Expression condition = keepsUniqueKeys
