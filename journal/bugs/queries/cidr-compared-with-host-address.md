@@ -6,6 +6,8 @@
 
 **Cause.** The literal is parsed as `cidr`. PostgreSQL has only the operators of `inet`.
 
-**Fix.** None yet. No change was tried.
+**Fix.** An untyped operand beside a `cidr` is an `inet`. A literal that is a valid network stays a `cidr`, which gives the same result without a cast of the column.
 
-**Test.** `comparesCidrWithHostAddress` in `SchemaKnownIssuesTest`, expected to fail.
+**Cost.** A comparison with an untyped parameter casts the column, so it does not use a stored index. Write `$1::cidr` for that.
+
+**Test.** `networks_and_ranges.sql` of `DifferentialTest`.

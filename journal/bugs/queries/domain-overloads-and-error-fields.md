@@ -6,6 +6,9 @@
 
 **Cause.** Expressions have no domain, so `FunctionCalls.MATCH_ORDER` compares base types. `UserTypes.createBranch` passes only a message to the executors.
 
-**Fix.** None yet. Preferring the base type would silently call the wrong function for a column of the domain.
+**Fix.** Arguments have the domain that `DerivedDomains` gives them. As in PostgreSQL, a parameter of a domain wins only in an exact match.
+The violation functions take the names of the schema, the table or domain, and the constraint. A table's `CHECK` and a partition's bounds lacked those fields too.
 
-**Test.** `resolvesOverloadsOnDomainAndBaseType`, `domainViolationHasConstraintName` in `SchemaKnownIssuesTest`, expected to fail.
+**Cost.** The messages between compute nodes have a new version, so during a rolling upgrade a query is divided only among nodes of one release.
+
+**Test.** `domain_types.sql` and `fieldsOfViolationsMatchPostgres` of `DifferentialTest`.

@@ -6,6 +6,9 @@
 
 **Cause.** Each call is replaced by its body. Two calls get different symbols, the aggregate is assigned to the calling query, and the body is tested instead of the declared volatility.
 
-**Fix.** None yet. No change was tried.
+**Fix.** Equivalent calls share one expression, as subqueries do. A grouped query also rewrites the arguments inside a body's subqueries, so `f(x + 1)` works with `GROUP BY x + 1`.
+The parameters of a body no longer count as an outer query level. A `STORED` column is validated with opaque calls of `IMMUTABLE` functions.
 
-**Test.** `matchesTwoCallsOfFunctionThatReadsTable`, `functionAggregatesOnlyItsParameter`, `generatedColumnAcceptsDeclaredVolatility` in `SchemaKnownIssuesTest`, expected to fail.
+**Cost.** A volatile body is still refused, because an upsert computes the value for its arbiter and again for the row. So is a stable one in a `VIRTUAL` column, which each update computes again.
+
+**Test.** `function_calls.sql` of `DifferentialTest`, and `UserObjectSemanticsTest.generatedColumnRejectsFunctionThatCouldChangeStoredValue`.

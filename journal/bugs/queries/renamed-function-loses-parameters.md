@@ -6,8 +6,8 @@
 
 **Cause.** Each call qualifies the parameters with the function's current name.
 
-**Fix.** Open; nothing was tried. The resolved body would have to store such a reference by position.
+**Fix.** `FunctionRenaming` rewrites these qualifiers, and checks that the body binds to the same plan. Storing `$1` at creation was rejected: it changes the names of a subquery's outputs, and does nothing for existing functions.
 
-**Cost.** None.
+**Cost.** A function that is broken already works again once it has its old name, and can then be renamed.
 
-**Test.** `RenamedFunctionKnownIssueTest`.
+**Test.** `function_calls.sql` of `DifferentialTest`, and `UserObjectSemanticsTest.definitionOfRenamedFunctionHasNewQualifier`.

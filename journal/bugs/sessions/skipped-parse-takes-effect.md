@@ -6,8 +6,8 @@
 
 **Cause.** `QueryHandler` registered the statement while `PortalBatch` deferred the write.
 
-**Fix.** A discarded response removes its statement. Still open: the previous unnamed statement is not restored, so a Bind gets 26000. Running the batch before each Parse was not tried, because it would end the batching of unnamed statements.
+**Fix.** A discarded response removes its statement, and restores the previous unnamed one. Running the batch before each Parse was rejected, because it would end the batching of unnamed statements.
 
 **Cost.** One copy of the deferred responses for each batch.
 
-**Test.** `ProtocolServerTest.errorOfDeferredExecuteDiscardsOnlyLaterParse`. `SchemaKnownIssuesTest.skippedParseKeepsUnnamedStatement` is expected to fail.
+**Test.** `ProtocolServerTest.errorOfDeferredExecuteDiscardsOnlyLaterParse`.

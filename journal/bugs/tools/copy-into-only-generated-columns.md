@@ -6,6 +6,8 @@
 
 **Cause.** `CopyBinder.listColumnNames` returns an empty list, which stands for all columns.
 
-**Fix.** None yet. It needs rows without columns in both directions of `COPY`, which was not tried.
+**Fix.** An empty list now means no columns, in both directions. `COPY TO` wrote the generated values, and writes empty lines now, as PostgreSQL does.
 
-**Test.** `copiesIntoTableWithOnlyGeneratedColumns` in `SchemaKnownIssuesTest`, expected to fail.
+**Cost.** An earlier dump of such a table has values in its lines, which must be emptied before the restore.
+
+**Test.** `copy.sql` of `DifferentialTest`.

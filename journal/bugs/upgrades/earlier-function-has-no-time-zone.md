@@ -6,8 +6,9 @@
 
 **Cause.** That release stored neither the offset nor the creator's zone.
 
-**Fix.** Open. Reading such a literal as UTC was considered and rejected: it would change the results of each cluster whose sessions all use one other zone, where they are right today. Only creating the function again supplies the zone.
+**Fix.** Such a literal is in UTC, as one in a view, default or check without an offset is. Creating the function again supplies another zone.
 
-**Cost.** None.
+**Cost.** The results change for a cluster whose sessions all use one other zone, until the function is created again. 13aa3cd3 stored a string with `SET search_path` in the same form.
+Unless white space, a semicolon or its path tells it apart, its literals are in UTC too. An error for sessions in other zones was rejected, because it would stop their writes.
 
-**Test.** `EarlierFunctionKnownIssueTest`, which is expected to fail.
+**Test.** `EarlierFunctionTimeZoneTest`.

@@ -144,3 +144,20 @@ COPY loads (id, name) FROM STDIN WITH (FORMAT csv, ENCODING 'UTF8');
 19,x
 \.
 SELECT * FROM loads;
+CREATE TABLE only_generated (a int GENERATED ALWAYS AS (7) STORED, b text GENERATED ALWAYS AS ('x') VIRTUAL);
+COPY only_generated FROM STDIN;
+
+
+\.
+COPY only_generated FROM STDIN (FORMAT csv, HEADER);
+
+
+\.
+COPY only_generated FROM STDIN;
+7
+\.
+COPY only_generated (a) FROM STDIN;
+\.
+SELECT * FROM only_generated;
+COPY only_generated TO STDOUT;
+COPY only_generated TO STDOUT (FORMAT csv, HEADER);

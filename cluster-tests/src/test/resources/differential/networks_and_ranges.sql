@@ -37,3 +37,13 @@ SELECT typname, typtype, typcategory, typstorage, rngsubtype FROM pg_type LEFT J
 -- Without a prefix length, a cidr has that of its class, or of its octets.
 SELECT t::cidr FROM unnest(ARRAY['10', '10.1', '10.1.2', '10.1.2.3', '128', '128.1.2', '192', '192.168.1', '224', '224.1', '225', '240', '10/16']) t;
 SELECT '10.1'::inet;
+CREATE TABLE subnets (network cidr PRIMARY KEY);
+INSERT INTO subnets VALUES ('10.0.0.0/8'), ('10.1.2.3'), ('192.168.0.0/16'), ('2001:db8::/32');
+SELECT network, network = '10.1.2.3/8', '10.1.2.3/8' <> network, network < '10.1.2.3/8', network >= '2001:db8::1/32', network = '10.0.0.0/8', network IS DISTINCT FROM '10.1.2.3/8' FROM subnets ORDER BY 1;
+SELECT network FROM subnets WHERE network BETWEEN '10.0.0.1/8' AND '192.168.0.1/16' ORDER BY 1;
+SELECT network FROM subnets WHERE network = ANY ('{10.1.2.3/8,10.1.2.3}') OR network IN ('192.168.0.1/16');
+SELECT CASE network WHEN '10.1.2.3/8' THEN 1 ELSE 0 END, (network, 1) = ('10.1.2.3/8', 1), '10.1.2.3/8' = ANY (ARRAY[network]), '10.1.2.3/8' IN (SELECT network FROM subnets) FROM subnets;
+SELECT network FROM subnets WHERE network IN ('10.1.2.3/8', '10.1.2.3');
+SELECT network FROM subnets WHERE network = 'invalid';
+SELECT network FROM subnets WHERE network = ?; -- describe
+DELETE FROM subnets WHERE network = '10.1.2.3/8';

@@ -8,12 +8,19 @@ import org.jspecify.annotations.Nullable;
 public final class WharfException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    /** The table that rejected a write, and the column or the constraint at fault. */
+    /** The table that rejected a write, and the column or the constraint at fault. If a domain rejected a value, {@code tableName} is empty. */
     public record Subject(
             String schemaName,
             String tableName,
             @Nullable String columnName,
-            @Nullable String constraintName) implements Serializable {}
+            @Nullable String constraintName,
+            @Nullable String domainName)
+            implements Serializable {
+        public Subject(
+                String schemaName, String tableName, @Nullable String columnName, @Nullable String constraintName) {
+            this(schemaName, tableName, columnName, constraintName, null);
+        }
+    }
 
     private final SqlState sqlState;
     private @Nullable Subject subject;

@@ -32,6 +32,24 @@ class UserObjectSemanticsTest extends EngineTestBase {
     }
 
     @Test
+    void generatedColumnRejectsFunctionThatCouldChangeStoredValue() {
+        local.execute("""
+        CREATE FUNCTION draw_number() RETURNS float8 IMMUTABLE RETURN random();
+        CREATE FUNCTION get_day(moment timestamptz) RETURNS date IMMUTABLE RETURN moment::date""");
+        local.expectError("CREATE TABLE draws (number float8 GENERATED ALWAYS AS (draw_number()) STORED)", "42P17");
+        local.expectError(
+                "CREATE TABLE scans (at timestamptz, day date GENERATED ALWAYS AS (get_day(at)) VIRTUAL)", "42P17");
+    }
+
+    @Test
+    void definitionOfRenamedFunctionHasNewQualifier() {
+        local.execute("CREATE FUNCTION copy_value(amount int) RETURNS int RETURN copy_value.amount");
+        local.execute("ALTER FUNCTION copy_value RENAME TO copy_amount");
+        assertThat(local.queryValue("SELECT pg_get_function_sqlbody(oid) FROM pg_proc WHERE proname = 'copy_amount'"))
+                .isEqualTo("RETURN copy_amount.amount");
+    }
+
+    @Test
     void exactOverloadPrecedesVariadicBuiltIn() {
         local.execute("CREATE FUNCTION concat(first text, second text) RETURNS text RETURN concat(first, '/', second)");
         assertThat(local.queryValue("SELECT concat('a'::text, 'b'::text)")).isEqualTo("a/b");

@@ -197,7 +197,8 @@ final class MessageWriter {
         WharfException.Subject subject = error.getSubject();
         if (subject != null) {
             writeField('s', subject.schemaName());
-            writeField('t', subject.tableName());
+            writeField('t', subject.domainName() == null ? subject.tableName() : null);
+            writeField('d', subject.domainName());
             writeField('c', subject.columnName());
             writeField('n', subject.constraintName());
         }

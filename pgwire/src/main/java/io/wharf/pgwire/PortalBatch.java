@@ -27,7 +27,7 @@ final class PortalBatch {
     /** {@code responseIndex} is the number of deferred responses that precede the portal's result. */
     private record Entry(Portal portal, SqlSession.Execution execution, int responseIndex) {}
 
-    /** {@code undo} reverts the effect of the response's message, if an earlier portal fails. */
+    /** {@code undo} reverts the effect of the response's message, if an earlier portal fails. The last one runs first. */
     private record Response(Runnable write, Runnable undo) {}
 
     private final SqlSession session;
@@ -115,7 +115,7 @@ final class PortalBatch {
         try {
             executeEntries(pendingResponses, endsImplicitTransaction);
         } finally {
-            pendingResponses.forEach(response -> response.undo.run());
+            pendingResponses.reversed().forEach(response -> response.undo.run());
             releaseHeap();
         }
     }

@@ -140,6 +140,9 @@ final class QueryHandler implements AutoCloseable {
         }
         reader.expectEnd();
         if (name.isEmpty()) {
+            if (batch.hasPortals()) {
+                batch.writeResponse(() -> {}, createUnnamedRestorer());
+            }
             removeStatement(UNNAMED);
         } else if (statements.findObject(name) != null || session.findStatement(name) != null) {
             throw new WharfException(
@@ -184,6 +187,26 @@ final class QueryHandler implements AutoCloseable {
         } catch (WharfException _) {
             // Without heap for its text alone, the statement keeps its plan and the reservation of its message.
         }
+    }
+
+    /** Returns the action that adds the current unnamed statement again, after the error of a deferred portal has discarded the Parse that replaced it. */
+    private Runnable createUnnamedRestorer() {
+        StatementText text = statementTexts.findObject(UNNAMED);
+        if (text != null) {
+            return () -> retainText(text);
+        }
+        if (statements.findObject(UNNAMED) == null) {
+            return () -> {};
+        }
+        PreparedStatement statement = getStatement(UNNAMED);
+        return () -> {
+            try {
+                statements.addObject(
+                        UNNAMED, Optional.ofNullable(statement), () -> session.retainStatement(statement, 0));
+            } catch (WharfException _) {
+                // Without heap for the statement, a Bind gets 26000. The client must still see the portal's error.
+            }
+        };
     }
 
     private void releaseUnnamedPlan() {

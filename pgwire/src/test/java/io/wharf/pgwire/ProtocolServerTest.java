@@ -104,6 +104,7 @@ class ProtocolServerTest {
                         .addMessage('E', "", 0)
                         .addMessage('P', "later", "count 3", (short) 0)
                         .addMessage('P', "", "count 4", (short) 0)
+                        .addMessage('P', "", "count 5", (short) 0)
                         .addMessage('S')
                         .exchangeMessages())
                 .containsExactly("1", "2", "D 1", "C DONE 1", "1", "1", "2", "E 22012", "Z I");
@@ -111,7 +112,7 @@ class ProtocolServerTest {
                         .addMessage('E', "", 0)
                         .addMessage('S')
                         .exchangeMessages())
-                .doesNotContain("C DONE 4");
+                .containsExactly("2", "E 22012", "Z I");
         assertThat(client.addMessage('P', "later", "count 3", (short) 0)
                         .addMessage('P', "earlier", "count 2", (short) 0)
                         .addMessage('S')

@@ -1,6 +1,7 @@
 package io.wharf.cluster.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.Splitter;
 import io.wharf.bench.harness.PostgresServer;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +25,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Runs the same statements on Wharf and on PostgreSQL, and compares rows, column names, types, row counts and SQLSTATEs. */
 class DifferentialTest {
@@ -33,7 +38,7 @@ class DifferentialTest {
             "system_catalog,edge_values,guarded_subqueries,exists_extrema,syntax_limits,wide_values,shared_subqueries,disjunctive_joins,"
                     + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
                     + "join_filters,numeric_sums,row_order,selective_joins,strictness,time_zones,conversions,subquery_comparisons,volatile_order,expression_forms,"
-                    + "compound_writes,loader_sql,partitions,networks_and_ranges,materialized_views,large_numerics,user_types,domain_types,generated_columns,sql_functions,json_paths,row_security,column_privileges,"
+                    + "compound_writes,loader_sql,partitions,networks_and_ranges,materialized_views,large_numerics,user_types,domain_types,generated_columns,sql_functions,function_calls,json_paths,row_security,column_privileges,"
                     + "late_projections,setting_calls,sessions,sequences,foreign_keys,upsert_conversions,unique,trailing_spaces,"
                     + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";
     private static final int GENERATED_STATEMENT_COUNT = 300;
@@ -164,6 +169,42 @@ class DifferentialTest {
                         connection -> Probes.readRows(
                                 connection.getMetaData().getBestRowIdentifier(null, "public", "t", 0, false), true))));
         assertThat(comparison.findDifferences(steps, Variant.TAIL_LOCAL)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TAIL_LOCAL", "TAIL_GENERAL"})
+    void fieldsOfViolationsMatchPostgres(Variant variant) throws IOException, SQLException {
+        List<Step> steps = new ArrayList<>(Script.parseSteps(
+                List.of(
+                        "CREATE DOMAIN quantity AS int CONSTRAINT is_positive CHECK (VALUE > 0)",
+                        "CREATE DOMAIN digit AS quantity NOT NULL CHECK (VALUE < 10)",
+                        "CREATE TABLE parcels (id int CONSTRAINT is_small CHECK (id < 5), pieces quantity, size digit) PARTITION BY RANGE (id)",
+                        "CREATE TABLE first_parcels PARTITION OF parcels FOR VALUES FROM (0) TO (9)",
+                        "CREATE TABLE stops (id int CONSTRAINT is_small CHECK (id < 5))",
+                        "INSERT INTO parcels VALUES (1, 1, 1)"),
+                variant));
+        for (String sql : List.of(
+                "INSERT INTO parcels VALUES (2, 0, 1)",
+                "UPDATE parcels SET size = size - 1",
+                "UPDATE parcels SET size = 10",
+                "UPDATE parcels SET size = NULL",
+                "SELECT (id - 1)::quantity FROM parcels",
+                "INSERT INTO parcels VALUES (-1, 1, 1)",
+                "INSERT INTO stops SELECT generate_series(1, 9)")) {
+            steps.add(new Step(sql, connection -> {
+                ServerErrorMessage error = catchThrowableOfType(
+                                PSQLException.class, () -> TestCluster.executeSql(connection, sql))
+                        .getServerErrorMessage();
+                return List.of(Arrays.asList(
+                                error.getSQLState(),
+                                error.getSchema(),
+                                error.getTable(),
+                                error.getDatatype(),
+                                error.getConstraint())
+                        .toString());
+            }));
+        }
+        assertThat(comparison.findDifferences(steps, variant)).isEmpty();
     }
 
     @Test

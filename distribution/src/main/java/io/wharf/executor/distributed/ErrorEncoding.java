@@ -23,6 +23,7 @@ final class ErrorEncoding {
                     .setTableName(subject.tableName());
             Optional.ofNullable(subject.columnName()).ifPresent(stored::setColumnName);
             Optional.ofNullable(subject.constraintName()).ifPresent(stored::setConstraintName);
+            Optional.ofNullable(subject.domainName()).ifPresent(stored::setDomainName);
         }
         return record.build();
     }
@@ -38,7 +39,8 @@ final class ErrorEncoding {
                         subject.getSchemaName(),
                         subject.getTableName(),
                         subject.hasColumnName() ? subject.getColumnName() : null,
-                        subject.hasConstraintName() ? subject.getConstraintName() : null))
+                        subject.hasConstraintName() ? subject.getConstraintName() : null,
+                        subject.hasDomainName() ? subject.getDomainName() : null))
                 : error;
     }
 }

@@ -26,7 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class ScanWorker {
     /** Must rise when the messages or the meaning of a {@link Plan} change. */
-    private static final int MESSAGE_VERSION = 5;
+    private static final int MESSAGE_VERSION = 6;
 
     static final int PROTOCOL_VERSION = Objects.hash(
             MESSAGE_VERSION, ClusterFormat.LATEST_VERSION, RecordFingerprint.computeFingerprint(Plan.class));

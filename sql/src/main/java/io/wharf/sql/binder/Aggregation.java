@@ -117,6 +117,11 @@ final class Aggregation {
         if (key != null && (groupingSets.size() == 1 || !context.isWrittenAs(expression, IMPLIED_FORM))) {
             return new Expression.Column(key);
         }
+        List<Expression> arguments = context.getInlinedArguments(expression);
+        if (!arguments.isEmpty()) {
+            // The result is another instance, so the recursion ends.
+            return rewriteOverGroups(rewriteArguments(expression, arguments));
+        }
         if (expression instanceof Expression.Column column) {
             checkGrouped(column.symbol(), context.findOffset(column), false);
             Call call = orderedSetCalls.get(column.symbol());
@@ -131,6 +136,24 @@ final class Aggregation {
         // A constant operand stays a constant even if it is also a key, which a grouping set may make NULL.
         return Expressions.mapOperands(
                 expression, operand -> operand instanceof Expression.Constant ? operand : rewriteOverGroups(operand));
+    }
+
+    /** Rewrites each of {@code arguments} in {@code body}, which is that of a function, also inside its subqueries. */
+    private Expression rewriteArguments(Expression body, List<Expression> arguments) {
+        if (body instanceof Expression.Constant) {
+            return body;
+        }
+        return arguments.contains(body)
+                ? rewriteOverGroups(body)
+                : Expressions.mapSubquery(
+                        Expressions.mapOperands(body, operand -> rewriteArguments(operand, arguments)),
+                        query -> rewriteArguments(query, arguments));
+    }
+
+    private Plan rewriteArguments(Plan body, List<Expression> arguments) {
+        return Plans.mapExpressions(
+                Plans.mapInputs(body, input -> rewriteArguments(input, arguments)),
+                expression -> rewriteArguments(expression, arguments));
     }
 
     /** The direct argument is evaluated on the input rows, so each grouping set that makes one of its keys NULL needs its own call. */

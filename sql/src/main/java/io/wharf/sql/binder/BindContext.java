@@ -9,6 +9,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.SourcePositions;
@@ -22,6 +23,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -54,7 +56,10 @@ final class BindContext {
     private final DerivedDomains domains = new DerivedDomains();
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
+    private final IdentityHashMap<Expression, List<Expression>> inlinedArguments = new IdentityHashMap<>(0);
     private int groupingSetDepth;
+    private boolean trustsDeclaredVolatility;
+    private @Nullable Map<Integer, String> qualifiedParameters;
     private final IdentityHashMap<Expression, SqlType> constantTypes = new IdentityHashMap<>();
     private final Set<Symbol> columnSymbols = new HashSet<>();
     private final Set<Long> cascadedRelationIds = new HashSet<>();
@@ -442,6 +447,47 @@ final class BindContext {
         }
     }
 
+    /** Remembers that this instance of {@code value} replaces the call of a function with {@code arguments}. */
+    void recordInlinedCall(Expression value, List<Expression> arguments) {
+        if (!arguments.contains(value) && Expressions.anyMatch(value, node -> Expressions.getSubquery(node) != null)) {
+            inlinedArguments.put(value, arguments);
+        }
+    }
+
+    /** Returns the arguments of {@link #recordInlinedCall}, if {@code value} has a subquery. */
+    List<Expression> getInlinedArguments(Expression value) {
+        return inlinedArguments.getOrDefault(value, List.of());
+    }
+
+    /** Runs {@code binder} without expanding the functions that are declared IMMUTABLE. Its result serves only to test the volatility. */
+    Expression bindWithDeclaredVolatility(Supplier<Expression> binder) {
+        trustsDeclaredVolatility = true;
+        try {
+            return binder.get();
+        } finally {
+            trustsDeclaredVolatility = false;
+        }
+    }
+
+    boolean trustsDeclaredVolatility() {
+        return trustsDeclaredVolatility;
+    }
+
+    /** Returns the map that will have, by offset, the name of each parameter that the body of the outermost function qualifies. */
+    Map<Integer, String> recordQualifiedParameters() {
+        qualifiedParameters = new HashMap<>();
+        return qualifiedParameters;
+    }
+
+    void recordColumnReference(QualifiedName name, Scope scope) {
+        if (qualifiedParameters != null
+                && expandedFunctions.size() == 1
+                && !isInStoredText()
+                && scope.namesArgument(name)) {
+            qualifiedParameters.put(name.offset(), name.getLastPart());
+        }
+    }
+
     boolean isInFunction() {
         return !expandedFunctions.isEmpty();
     }
@@ -516,7 +562,12 @@ final class BindContext {
 
     /** Returns the zone of a timestamptz literal without an offset. Stored text means the same in every session. */
     ZoneId getLiteralTimeZone() {
-        return isInStoredText() ? ZoneOffset.UTC : environment.literalTimeZone();
+        return isInStoredText()
+                        || (isInFunction()
+                                && findBodyLiterals() == null
+                                && FunctionBodies.mayLackOffsets(expandedFunctions.getLast()))
+                ? ZoneOffset.UTC
+                : environment.literalTimeZone();
     }
 
     boolean isInStoredText() {

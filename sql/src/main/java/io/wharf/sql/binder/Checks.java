@@ -184,7 +184,9 @@ final class Checks {
     private static Expression createViolation(TableDefinition table, CheckConstraint check) {
         String message =
                 "new row for relation \"" + table.name() + "\" violates check constraint \"" + check.name() + "\"";
-        return new Expression.Call(
-                FunctionCatalog.CHECK_VIOLATION, List.of(new Expression.Constant(SqlType.TEXT, message)));
+        return FunctionCatalog.createViolation(
+                FunctionCatalog.CHECK_VIOLATION,
+                message,
+                new WharfException.Subject(table.schemaName(), table.name(), null, check.name()));
     }
 }

@@ -116,7 +116,8 @@ final class CommonTables {
             @Nullable Map<Entry, Write> writes) {
         this.writes = writes;
         this.context = context;
-        this.scope = with == null ? outer : new Scope(outer, Namespace.EMPTY, entries, null, outer.mergeAction());
+        this.scope =
+                with == null ? outer : new Scope(outer, Namespace.EMPTY, entries, null, outer.mergeAction(), false);
         if (with != null) {
             bindEntries(with);
             with.queries().forEach(_ -> context.leaveNode());

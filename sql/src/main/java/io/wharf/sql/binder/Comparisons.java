@@ -6,6 +6,7 @@ import io.wharf.data.CastContext;
 import io.wharf.data.Casts;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.format.TextFormat;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.function.TypeResolution;
 import io.wharf.sql.function.Volatility;
@@ -13,6 +14,7 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import java.math.BigDecimal;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +94,8 @@ final class Comparisons {
     }
 
     Expression compareValues(String symbol, Expression left, Expression right) {
-        SqlType type = selectOperandType(symbol, left.type(), right.type());
+        SqlType type = widenForUnknown(
+                widenForUnknown(selectOperandType(symbol, left.type(), right.type()), left, false), right, false);
         return new Expression.Comparison(
                 getOperator(symbol),
                 selectKey(symbol, coerceOperand(left, type)),
@@ -195,7 +198,8 @@ final class Comparisons {
         if (elementType == null) {
             throw new WharfException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
         }
-        SqlType type = selectOperandType(symbol, operand.type(), elementType);
+        SqlType type = widenForUnknown(
+                widenForUnknown(selectOperandType(symbol, operand.type(), elementType), operand, false), array, true);
         Expression elements = isDirectlyComparable(elementType, type)
                 ? array
                 : coercions.coerce(
@@ -214,7 +218,8 @@ final class Comparisons {
         List<Expression> right = new ArrayList<>();
         for (int index = 0; index < operands.size(); index++) {
             Expression output = coercions.resolveUnknown(query.outputs().get(index));
-            SqlType type = selectOperandType(symbol, operands.get(index).type(), output.type());
+            SqlType type = widenForUnknown(
+                    selectOperandType(symbol, operands.get(index).type(), output.type()), operands.get(index), false);
             left.add(selectKey(symbol, coerceOperand(operands.get(index), type)));
             right.add(selectKey(symbol, coerceOperand(output, type)));
         }
@@ -252,6 +257,27 @@ final class Comparisons {
                     : SqlType.TEXT;
         }
         return type;
+    }
+
+    /**
+     * PostgreSQL has only the operators of inet, so an untyped {@code operand} beside a cidr may be a host address. A literal that is
+     * a network keeps the {@code type} cidr, with which an index applies.
+     */
+    private static SqlType widenForUnknown(SqlType type, Expression operand, boolean isArray) {
+        if (type.kind() != TypeKind.CIDR || !Coercions.isUnknown(operand)) {
+            return type;
+        }
+        if (!(operand instanceof Expression.Constant constant)) {
+            return SqlType.of(TypeKind.INET);
+        }
+        try {
+            if (constant.value() instanceof String text) {
+                var _ = TextFormat.parseValue(text, isArray ? SqlType.createArray(type) : type, ZoneOffset.UTC);
+            }
+            return type;
+        } catch (WharfException _) {
+            return SqlType.of(TypeKind.INET);
+        }
     }
 
     static boolean isImplicit(SqlType source, SqlType target) {

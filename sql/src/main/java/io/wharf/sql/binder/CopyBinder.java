@@ -80,7 +80,7 @@ final class CopyBinder {
         }
         int offset = BindContext.NO_OFFSET;
         List<Identifier> columnNames = listColumnNames();
-        List<QuerySyntax.SelectItem> items = columnNames.isEmpty()
+        List<QuerySyntax.SelectItem> items = columnNames == null
                 ? List.of(new QuerySyntax.SelectItem(new ExpressionSyntax.Star(List.of(), offset), null))
                 : columnNames.stream()
                         .map(name -> new QuerySyntax.SelectItem(
@@ -99,12 +99,16 @@ final class CopyBinder {
                 bucket);
     }
 
-    /** Returns the columns to copy, which exclude generated ones. An empty list stands for all. */
-    private List<Identifier> listColumnNames() {
-        if (!(copy.source() instanceof TableSyntax.NamedTable named)
-                || !(context.getRelations().findRelation(named.name()).orElse(null) instanceof TableDefinition table)) {
-            return copy.columnNames();
+    /** Returns the columns to copy, which exclude generated ones. The result is null for all columns of a view or query. */
+    private @Nullable List<Identifier> listColumnNames() {
+        if (copy.source() instanceof TableSyntax.NamedTable named
+                && context.getRelations().findRelation(named.name()).orElse(null) instanceof TableDefinition table) {
+            return listColumnNames(table);
         }
+        return copy.columnNames().isEmpty() ? null : copy.columnNames();
+    }
+
+    private List<Identifier> listColumnNames(TableDefinition table) {
         List<String> generatedNames =
                 Lists.transform(new GeneratedColumns(context, table).listColumns(), ColumnDefinition::name);
         for (Identifier name : copy.columnNames()) {
@@ -113,7 +117,7 @@ final class CopyBinder {
                         SqlState.INVALID_COLUMN_REFERENCE, "column \"" + name.name() + "\" is a generated column");
             }
         }
-        return generatedNames.isEmpty() || !copy.columnNames().isEmpty()
+        return !copy.columnNames().isEmpty()
                 ? copy.columnNames()
                 : Field.getColumnNames(table).stream()
                         .filter(name -> !generatedNames.contains(name))
@@ -125,11 +129,13 @@ final class CopyBinder {
         if (copy.where() != null) {
             throw WharfException.createUnsupported("COPY FROM with WHERE");
         }
-        List<ResultColumn> columns = new WriteTarget(context, table, null)
-                .resolveColumns(listColumnNames()).stream()
-                        .map(table.columns()::get)
-                        .map(column -> new ResultColumn(column.name(), column.type()))
-                        .toList();
+        List<Identifier> columnNames = listColumnNames(table);
+        List<Integer> tableIndexes =
+                columnNames.isEmpty() ? List.of() : new WriteTarget(context, table, null).resolveColumns(columnNames);
+        List<ResultColumn> columns = tableIndexes.stream()
+                .map(table.columns()::get)
+                .map(column -> new ResultColumn(column.name(), column.type()))
+                .toList();
         List<String> names = columns.stream().map(ResultColumn::name).toList();
         BucketOptions bucket = bucketBinder == null ? null : bucketBinder.bindOptions(table);
         CopyOptions copyOptions = bindOptions(names);
@@ -137,7 +143,7 @@ final class CopyBinder {
         List<Symbol> symbols = new ArrayList<>(
                 context.createSymbols(columns.stream().map(ResultColumn::type).toList()));
         List<Expression> values = new ArrayList<>(Field.referenceSymbols(symbols));
-        List<Integer> tableIndexes = target.resolveColumns(listColumnNames());
+
         List<Integer> defaultIndexes = new ArrayList<>();
         boolean matchesNames = bucket != null && bucket.format() != BucketOptions.Format.DELIMITED;
         for (int index = 0; matchesNames && index < columns.size(); index++) {
@@ -156,7 +162,7 @@ final class CopyBinder {
         return new Command.CopyFrom(
                 columns,
                 copyOptions,
-                InsertBinder.createInsert(context, target, listColumnNames(), new BoundQuery(input, names, values)),
+                InsertBinder.createInsert(context, target, columnNames, new BoundQuery(input, names, values)),
                 bucket,
                 defaultIndexes);
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -231,6 +232,7 @@ final class ExpressionBinder {
 
     private Expression resolveColumn(ExpressionSyntax reference, QualifiedName name) {
         Field field = scope.resolveColumn(name);
+        context.recordColumnReference(name, scope);
         context.getDomains().recordDomain(reference, field.domainId());
         return field.value();
     }
@@ -512,15 +514,18 @@ final class ExpressionBinder {
         if (earlier != null) {
             return context.repeatExpression(earlier.getFirst());
         }
-        boolean mayBeKey = clause.aggregation() != null
-                || Set.of("GROUP BY", Aggregation.ARGUMENT_CLAUSE).contains(clause.name());
-        Expression value = mayBeKey
-                ? context.getRepeatedSubqueries().internSubquery(scope, () -> createSubquery(subquery))
-                : createSubquery(subquery);
+        Expression value = internSubquery(() -> createSubquery(subquery));
         if (!Determinism.isRepeatable(value)) {
             valuesBySubquery.put(subquery.query(), List.of(value));
         }
         return value;
+    }
+
+    /** Binds an expression that may have subqueries. Where it may be a key, equivalent ones of this query level are equal. */
+    Expression internSubquery(Supplier<Expression> bindValue) {
+        boolean mayBeKey = clause.aggregation() != null
+                || Set.of("GROUP BY", Aggregation.ARGUMENT_CLAUSE).contains(clause.name());
+        return mayBeKey ? context.getRepeatedSubqueries().internSubquery(scope, bindValue) : bindValue.get();
     }
 
     private Expression createSubquery(ExpressionSyntax.Subquery subquery) {

@@ -128,6 +128,22 @@ public final class FunctionBodies {
                 && function.attributes().contains(FunctionDefinition.Attribute.STANDARD_BODY);
     }
 
+    /**
+     * Returns whether {@code function} has the form in which 2d38bc9f stored RETURN and BEGIN ATOMIC, without the offsets of timestamptz literals.
+     * A string with SET search_path of 13aa3cd3 differs only by white space or a semicolon around its query, or by a path that no creator has.
+     */
+    static boolean mayLackOffsets(FunctionDefinition function) {
+        String sql = function.bodySql();
+        return (lacksResolution(function)
+                        || function.findFixedNames()
+                                .filter(resolution -> resolution.kind() == Resolution.Kind.INFERRED)
+                                .isPresent())
+                && sql.equals(sql.strip())
+                && !sql.endsWith(";")
+                && !function.searchPath().isEmpty()
+                && function.searchPath().stream().noneMatch(SystemCatalog::isSystemSchema);
+    }
+
     /** An earlier release stored RETURN, BEGIN ATOMIC and a string with SET search_path alike. Only the first is told by its text. */
     private static boolean isReturnBody(FunctionDefinition function) {
         if (!function.bodySql().startsWith(RETURN_PREFIX)

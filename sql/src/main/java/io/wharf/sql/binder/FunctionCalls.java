@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
@@ -202,8 +203,13 @@ final class FunctionCalls {
         int[] volatileIndexes = IntStream.range(0, arguments.size())
                 .filter(index -> isVolatile(arguments.get(index)))
                 .toArray();
-        if (volatileIndexes.length == 0) {
-            return bindValue(match.function(), arguments);
+        if (context.trustsDeclaredVolatility()
+                && match.function().attributes().contains(FunctionDefinition.Attribute.IMMUTABLE)) {
+            return createOpaqueCall(match.function(), arguments);
+        } else if (volatileIndexes.length == 0) {
+            Expression value = binder.internSubquery(() -> bindValue(match.function(), arguments));
+            context.recordInlinedCall(value, arguments);
+            return value;
         }
         return ConditionalBinder.evaluateOnce(arguments.get(volatileIndexes[0]), argument -> {
             arguments.set(volatileIndexes[0], argument);
@@ -215,6 +221,16 @@ final class FunctionCalls {
             }
             return value;
         });
+    }
+
+    /** Returns an expression that has the result type of {@code function}, and is as volatile as {@code arguments}. It is never evaluated. */
+    private static Expression createOpaqueCall(FunctionDefinition function, List<Expression> arguments) {
+        Expression result = Coercions.createNull(function.results().getFirst().type());
+        return new Expression.Case(
+                result.type(),
+                List.of(new Expression.When(
+                        new Expression.And(Lists.transform(arguments, Expression.IsNull::new)), result)),
+                result);
     }
 
     private static boolean isVolatile(Expression value) {
@@ -308,7 +324,7 @@ final class FunctionCalls {
             fields.add(new Field("$" + (index + 1), arguments.get(index), parameter.domainId()));
             fields.add(fields.getLast().withName(parameter.name()));
         }
-        return Scope.EMPTY.createChild(Namespace.of(function.functionName(), fields));
+        return Scope.createForArguments(Namespace.of(function.functionName(), fields));
     }
 
     /** Binds the query of {@code function}, with the caller's privileges. */

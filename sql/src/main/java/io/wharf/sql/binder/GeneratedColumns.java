@@ -8,6 +8,7 @@ import io.wharf.data.ObjectReferences;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.SchemaSyntax;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Validates and computes the generated columns of {@code table}. */
 record GeneratedColumns(BindContext context, TableDefinition table) {
@@ -30,10 +32,20 @@ record GeneratedColumns(BindContext context, TableDefinition table) {
     /** Returns the text to store for {@code clause}, the expression of {@code column}. */
     String resolveSql(ColumnDefinition column, SchemaSyntax.SourceExpression clause) {
         List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
-        context.getZonedLiterals().startRecording();
-        Expression value = bindExpression(column, clause.expression(), Field.referenceSymbols(symbols));
+        Supplier<Expression> bindValue = () -> {
+            context.getZonedLiterals().startRecording();
+            return bindExpression(column, clause.expression(), Field.referenceSymbols(symbols));
+        };
+        // A STORED value is kept until an input is assigned, so an IMMUTABLE function may have a stable body.
+        boolean isImmutable = IndexBinder.isImmutable(
+                        column.generation() == ColumnDefinition.Generation.STORED
+                                ? context.bindWithDeclaredVolatility(bindValue)
+                                : bindValue.get())
+                && !context.getZonedLiterals().hasZoneDependentCast();
+        Expression value = bindValue.get();
         Checks.rejectSubqueries(value, "column generation expression");
-        if (!IndexBinder.isImmutable(value) || context.getZonedLiterals().hasZoneDependentCast()) {
+        // An upsert computes the value twice, for its arbiter and for the stored row.
+        if (!isImmutable || Expressions.getVolatility(value) == Volatility.VOLATILE) {
             throw new WharfException(SqlState.INVALID_OBJECT_DEFINITION, "generation expression is not immutable");
         }
         for (Symbol symbol : Expressions.getReferencedSymbols(value)) {

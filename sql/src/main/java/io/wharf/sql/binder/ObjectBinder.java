@@ -283,7 +283,11 @@ final class ObjectBinder {
 
     private RelationDefinition applyAlteration(UserObject object, SchemaSyntax.Alteration alteration) {
         return switch (alteration) {
-            case SchemaSyntax.RenameRelation(String name) -> checkName(object.withName(object.schemaName(), name));
+            case SchemaSyntax.RenameRelation(String name) ->
+                checkName(
+                        object instanceof FunctionDefinition function
+                                ? new FunctionRenaming(context.getEnvironment(), function, name).renameFunction()
+                                : object.withName(object.schemaName(), name));
             case SchemaSyntax.SetSchema(String schemaName) ->
                 schemaName.equals(object.schemaName())
                         ? object

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
-import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableVariant;
 import io.wharf.data.Values;
@@ -76,8 +75,10 @@ record Partitions(BindContext context, TableDefinition parent) {
         return WriteTarget.selectValue(
                 List.of(new Expression.When(
                         target.isPartition() ? createCondition(target, row) : testAllBounds(row), Expressions.TRUE)),
-                new Expression.Call(
-                        FunctionCatalog.CHECK_VIOLATION, List.of(new Expression.Constant(SqlType.TEXT, message))));
+                FunctionCatalog.createViolation(
+                        FunctionCatalog.CHECK_VIOLATION,
+                        message,
+                        new WharfException.Subject(target.schemaName(), target.name(), null, null)));
     }
 
     /** Adjacent ranges are tested as one. */

@@ -25,11 +25,12 @@ final class RepeatedSubqueries {
         namespace.relations().forEach(relation -> relationNames.add(relation.name()));
     }
 
-    /** Binds a subquery. Unless it is volatile, returns the first equivalent one of {@code scope}. */
+    /** Binds a subquery, or the call of a function that may have some. Unless it is volatile, returns the first equivalent one of {@code scope}. */
     Expression internSubquery(Scope scope, Supplier<Expression> bindSubquery) {
         int firstNameIndex = relationNames.size();
         Expression subquery = bindSubquery.get();
-        if (Expressions.getVolatility(subquery) == Volatility.VOLATILE) {
+        if (!Expressions.anyMatch(subquery, node -> Expressions.getSubquery(node) != null)
+                || Expressions.getVolatility(subquery) == Volatility.VOLATILE) {
             return subquery;
         }
         List<String> names = List.copyOf(relationNames.subList(firstNameIndex, relationNames.size()));

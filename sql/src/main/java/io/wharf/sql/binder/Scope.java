@@ -19,17 +19,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param aggregation receives the aggregate calls of subqueries over this level's columns; null where they are not allowed
  * @param mergeAction the value of {@code merge_action()} in the subqueries of MERGE's RETURNING list
+ * @param hasArguments whether the fields are the arguments of a function, whose body cannot add an aggregate to its caller
  */
 record Scope(
         @Nullable Scope parent,
         Namespace namespace,
         Map<String, CommonTables.Entry> commonTables,
         @Nullable Aggregation aggregation,
-        @Nullable Expression mergeAction) {
-    static final Scope EMPTY = new Scope(null, Namespace.EMPTY, Map.of(), null, null);
+        @Nullable Expression mergeAction,
+        boolean hasArguments) {
+    static final Scope EMPTY = new Scope(null, Namespace.EMPTY, Map.of(), null, null, false);
+
+    static Scope createForArguments(Namespace arguments) {
+        return new Scope(EMPTY, arguments, Map.of(), null, null, true);
+    }
 
     Scope createChild(Namespace childNamespace) {
-        return new Scope(this, childNamespace, Map.of(), null, mergeAction);
+        return new Scope(this, childNamespace, Map.of(), null, mergeAction, false);
     }
 
     /** Returns this scope as the subqueries in {@code clause} see it. */
@@ -39,12 +45,17 @@ record Scope(
                 namespace,
                 commonTables,
                 clause.aggregation(),
-                clause.mergeAction() == null ? mergeAction : clause.mergeAction());
+                clause.mergeAction() == null ? mergeAction : clause.mergeAction(),
+                hasArguments);
     }
 
-    /** Returns the innermost level with a column or an aggregate among {@code symbols}, or null. */
+    /** Returns the innermost level with a column or an aggregate among {@code symbols}, or null. The arguments of a function are no columns. */
     @Nullable
     Scope findDefiningScope(Set<Symbol> symbols) {
+        if (hasArguments) {
+            return null;
+        }
+
         boolean definesSymbol = Stream.concat(
                         namespace.fields().stream(),
                         namespace.relations().stream().flatMap(relation -> relation.fields().stream()))
@@ -97,6 +108,16 @@ record Scope(
             throw WharfException.createUnsupported("a whole-row reference outside a JSON function");
         }
         return relation.fields().getFirst();
+    }
+
+    /** Returns whether the qualified {@code name} is that of a function's parameter. */
+    boolean namesArgument(QualifiedName name) {
+        if (name.parts().size() != 2) {
+            return false;
+        }
+        return namespace.hasRelation(name.parts().getFirst())
+                ? hasArguments
+                : parent != null && parent.namesArgument(name);
     }
 
     /** Returns the columns that {@code qualifier.*} stands for. */

@@ -94,6 +94,12 @@ record UserTypes(BindContext context) {
 
     /** Returns the branches of a CASE that raise an error if {@code value} is invalid for the enum or domain of {@code column}. */
     List<Expression.When> listViolationBranches(Expression value, ColumnDefinition column) {
+        return listViolationBranches(value, column, null);
+    }
+
+    /** As in PostgreSQL, an error names {@code outermostDomain}, even if the constraint is that of its base. */
+    private List<Expression.When> listViolationBranches(
+            Expression value, ColumnDefinition column, @Nullable TypeDefinition outermostDomain) {
         TypeDefinition domain = findDomain(column.domainId()).orElse(null);
         if (domain == null) {
             return column.type().getEnumId() == 0
@@ -101,26 +107,40 @@ record UserTypes(BindContext context) {
                     : List.of(new Enums(context).createViolationBranch(context.repeatExpression(value), column.type()));
         }
         ColumnDefinition base = Objects.requireNonNull(domain.base());
-        List<Expression.When> branches = new ArrayList<>(listViolationBranches(value, base));
+        TypeDefinition named = Objects.requireNonNullElse(outermostDomain, domain);
+        List<Expression.When> branches = new ArrayList<>(listViolationBranches(value, base, named));
         if (base.notNull()) {
             branches.add(createBranch(
                     new Expression.IsNull(context.repeatExpression(value)),
                     FunctionCatalog.NULL_VIOLATION,
-                    "domain %s does not allow null values".formatted(domain.name())));
+                    "domain %s does not allow null values".formatted(named.name()),
+                    named,
+                    null));
         }
         for (CheckConstraint check : domain.checks()) {
             branches.add(createBranch(
                     new Expression.Not(context.recordDefinition(
                             Checks.bindText(context, describeAsTable(domain), check.sql(), List.of(value)))),
                     FunctionCatalog.CHECK_VIOLATION,
-                    "value for domain %s violates check constraint \"%s\"".formatted(domain.name(), check.name())));
+                    "value for domain %s violates check constraint \"%s\"".formatted(named.name(), check.name()),
+                    named,
+                    check.name()));
         }
         return branches;
     }
 
-    private static Expression.When createBranch(Expression condition, ScalarFunction violation, String message) {
+    private static Expression.When createBranch(
+            Expression condition,
+            ScalarFunction violation,
+            String message,
+            TypeDefinition domain,
+            @Nullable String constraintName) {
         return new Expression.When(
-                condition, new Expression.Call(violation, List.of(new Expression.Constant(SqlType.TEXT, message))));
+                condition,
+                FunctionCatalog.createViolation(
+                        violation,
+                        message,
+                        new WharfException.Subject(domain.schemaName(), "", null, constraintName, domain.name())));
     }
 
     /** Returns a table without constraints whose only column is the value of {@code domain}. */

@@ -1,5 +1,6 @@
 package io.wharf.sql.function;
 
+import com.google.common.base.Strings;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
@@ -26,17 +27,17 @@ public final class FunctionCatalog {
     /** The number of values that {@code wharf_series_block} returns, except at the end of the series. */
     public static final int SERIES_BLOCK_LENGTH = 256;
 
-    /** Raises error 23514 with its argument as the message. SQL text cannot call it. */
+    /** Raises error 23514. SQL text cannot call it; see {@link #createViolation}. */
     public static final ScalarFunction CHECK_VIOLATION =
-            defineViolation("check violation", SqlState.CHECK_VIOLATION, Volatility.IMMUTABLE);
+            defineConstraintViolation("check violation", SqlState.CHECK_VIOLATION);
 
-    /** As {@link #CHECK_VIOLATION}, for error 42501. It is not immutable, so that a policy that is always false fails only for a row. */
+    /** Raises error 42501 with its argument as the message. It is not immutable, so that a policy that is always false fails only for a row. */
     public static final ScalarFunction POLICY_VIOLATION =
             defineViolation("policy violation", SqlState.INSUFFICIENT_PRIVILEGE, Volatility.STABLE);
 
     /** As {@link #CHECK_VIOLATION}, for error 23502. */
     public static final ScalarFunction NULL_VIOLATION =
-            defineViolation("null violation", SqlState.NOT_NULL_VIOLATION, Volatility.IMMUTABLE);
+            defineConstraintViolation("null violation", SqlState.NOT_NULL_VIOLATION);
 
     private static final Registry SCALARS = new Registry();
     private static final Registry AGGREGATES = new Registry();
@@ -242,6 +243,39 @@ public final class FunctionCatalog {
 
     private static String formatTypeName(SqlType type) {
         return type.elementType() == null ? type.kind().getDisplayName() : formatTypeName(type.elementType()) + "[]";
+    }
+
+    /** Returns the call of {@link #CHECK_VIOLATION} or {@link #NULL_VIOLATION} that raises {@code message} with the fields of {@code subject}. */
+    public static Expression createViolation(ScalarFunction violation, String message, WharfException.Subject subject) {
+        return new Expression.Call(
+                violation,
+                Stream.of(
+                                message,
+                                subject.schemaName(),
+                                subject.tableName(),
+                                subject.constraintName(),
+                                subject.domainName())
+                        .<Expression>map(text -> new Expression.Constant(SqlType.TEXT, Strings.nullToEmpty(text)))
+                        .toList());
+    }
+
+    private static ScalarFunction defineConstraintViolation(String name, SqlState sqlState) {
+        return new ScalarFunction(
+                name,
+                Collections.nCopies(5, SqlType.TEXT),
+                SqlType.BOOLEAN,
+                Volatility.IMMUTABLE,
+                true,
+                null,
+                (arguments, _) -> {
+                    throw new WharfException(sqlState, String.valueOf(arguments[0]))
+                            .withSubject(new WharfException.Subject(
+                                    String.valueOf(arguments[1]),
+                                    String.valueOf(arguments[2]),
+                                    null,
+                                    Strings.emptyToNull((String) arguments[3]),
+                                    Strings.emptyToNull((String) arguments[4])));
+                });
     }
 
     private static ScalarFunction defineViolation(String name, SqlState sqlState, Volatility volatility) {
