@@ -10,15 +10,36 @@
 
 **Rejected.** Comparing epochs: either cluster may be ahead. Emptying every disk with an unknown stamp: beside two rolled-back disks, that would destroy the only current one. A replica therefore keeps the ids of its last 8 stamps, by which it recognizes old peers.
 
-**Limits**, by reading. The stamps need cluster format version 5, and all three nodes of the copy running together once. A copy of a running cluster is not recognized if all nodes of the original then restart for the first time, with the wrong disk among them: that equals two old disks. A later shard map of the copy still spreads.
-
 **Cost.** Four small writes after each rejoin, and up to about 130 bytes in a replica's state and in each reply. More old disks are provably old, and so need both peers.
 
-**Tests.** `CopiedDiskScenarioTest`. `UnrecognizedDiskTest` is expected to fail. The simulation's runs with the latest format use the stamps.
+**Tests.** `CopiedDiskScenarioTest`. The simulation's runs with the latest format use the stamps.
 
-**Beside an empty disk.** A model-run tester of the fix showed that a copy's disk is still accepted if all nodes restart and another disk is empty. Those are two bad disks. `removeRejectedDisks` compares two unrelated replicas only
-if no third one answers, and the empty one then merges both histories. No fix was tried yet. `UnrecognizedDiskTest.refusesDiskFromACopyBesideAnEmptyDisk` is expected to fail.
+## Beside an empty disk, and at the first restart
 
-**With a later shard map.** The same tester let the copy add two nodes and remove nodes 1 and 2. One disk of that copy then made the original's nodes 1 and 2 adopt its map and delete their replicas, for good. `ShardRouter.isTrusted` and
-`NodeReplicas.adoptMap` accept any later map with the cluster id, also from a node whose stamp has not been checked. No fix was tried yet: a node may be the only one that knows the chosen map, and needs its peers to adopt that map before
-it can rejoin. `UnrecognizedDiskTest.ignoresLaterShardMapOnADiskFromACopy` is expected to fail.
+**Found by** a model-run tester of the stamps, and by reading.
+
+**Symptom.** After a restart of all nodes, a copy's disk was still accepted if another disk was empty, or if the copy had been taken while the original ran.
+
+**Cause.** Two unrelated replicas were compared only if no third one answered, so an empty one merged both histories. And a disk whose peers knew only its earlier stamps was taken for the current one beside two old ones.
+
+**Fix.** Both cases are undecided, and no rejoin uses such a disk. With witnesses, two intact peers pair and then refuse it. Otherwise the operator replaces it, or uses `--accept-data-loss` on an old or empty disk.
+
+**Cost.** Two old disks beside a current one that has restarted since now need that option even if no purge proves them old.
+
+## With a later shard map
+
+**Found by** the same tester.
+
+**Symptom.** The copy added two nodes and removed nodes 1 and 2. One disk of it then made the original's nodes 1 and 2 adopt its map and delete their replicas, for good. A witness's disk did the same, and the disk of a finalized copy finalized the original's format.
+
+**Cause.** Every node passed on any later map with the cluster id.
+
+**Fix.** A node withholds the map that it has read from its disk, and plans no successor, until `MapVerifier` finds another node with the same. A node may be the only one that knows a chosen map which its peers need: the other acceptor's disk may be the bad one. So a replica of the register also passes its map on if a peer in that shard knows its stamp and the register is unreadable for 2 s. Separately, a node deletes records only after two members of their shard have caught up.
+
+**Rejected.** Checking at the receivers: clients of earlier releases would still spread the map. Silencing all replicas of such a node: restarted peers may need an old disk's answer to rejoin.
+
+**Cost.** One request to each node after a start. The only holder of a chosen map delays its shards by up to 2 s.
+
+## Limits
+
+The stamps need cluster format version 5, and all three nodes of the copy running together once. Without a new stamp, a copy's disk looks like the current one of a node whose partner has lost their common writes, which must be accepted. Its map then spreads only if the peers cannot read the register, and one of them is still in the register's shard.

@@ -54,6 +54,7 @@ public final class ShardRouter {
     private final Set<Integer> unidentifiedNodes = ConcurrentHashMap.newKeySet();
 
     private volatile boolean trustsOnlyRemainingMap;
+    private volatile long withheldMapVersion;
     private volatile String localZone = "";
     private @Nullable Exchange refreshExchange;
     private long refreshTimeNanos;
@@ -75,9 +76,17 @@ public final class ShardRouter {
         this.timeout = timeout;
     }
 
-    /** Applies {@code --accept-data-loss}: one node's map is trusted if two nodes report that they have no cluster id. */
-    public void trustOnlyRemainingMap() {
-        trustsOnlyRemainingMap = true;
+    /**
+     * Applies or ends {@code --accept-data-loss}: a later map is adopted even if its node has not verified it, and a first one if
+     * two nodes report that they have no cluster id.
+     */
+    public void trustOnlyRemainingMap(boolean isTrusted) {
+        trustsOnlyRemainingMap = isTrusted;
+    }
+
+    /** Keeps maps up to {@code version} from being sent to the nodes that have an earlier one. */
+    public void withholdMaps(long version) {
+        withheldMapVersion = version;
     }
 
     public void setLocalZone(String zone) {
@@ -265,7 +274,12 @@ public final class ShardRouter {
 
     private Exchange requestMaps(List<Integer> nodes) {
         Exchange exchange = openExchange();
-        exchange.sendRequest(nodes, createRequest().setGetMap(true).build());
+        exchange.sendRequest(
+                nodes,
+                createRequest()
+                        .setGetMap(true)
+                        .setAcceptsUnverifiedMap(trustsOnlyRemainingMap)
+                        .build());
         return exchange;
     }
 
@@ -281,7 +295,8 @@ public final class ShardRouter {
         }
         if (reply.hasMap() && isTrusted(node, reply, current)) {
             adoptMap(reply.getMap());
-        } else if (current != null && reply.getMapVersion() < current.layout().getVersion()) {
+        } else if (current != null
+                && current.layout().getVersion() > Math.max(reply.getMapVersion(), withheldMapVersion)) {
             sendMap(List.of(node));
         }
     }

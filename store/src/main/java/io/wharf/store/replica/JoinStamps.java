@@ -23,7 +23,9 @@ final class JoinStamps {
         /** The replica has rejoined on another disk since. This one is old, or from a copy. */
         SUPERSEDED,
         /** It has rejoined other peers than these, so it may hold writes that no other disk has. */
-        DIVERGED
+        DIVERGED,
+        /** Either it is from a copy, or the disks of its peers are old or from a copy. */
+        UNDECIDED
     }
 
     private JoinStamps() {}
@@ -106,29 +108,36 @@ final class JoinStamps {
         JoinStamp ownStamp = getStamp(member, member);
         List<JoinStamp> stamps = (verifiedPeers.isEmpty() ? peers : verifiedPeers)
                 .stream().map(peer -> getStamp(peer, member)).toList();
-        if ((verifiedPeers.isEmpty() && peers.size() < 2) || stamps.contains(ownStamp)) {
+        if (verifiedPeers.isEmpty() && peers.size() < 2) {
+            return peers.stream().anyMatch(peer -> areUnrelated(member, peer)) ? Verdict.UNDECIDED : Verdict.ACCEPTED;
+        }
+        if (stamps.contains(ownStamp)) {
             return Verdict.ACCEPTED;
         }
         if (stamps.stream().allMatch(stamp -> stamp.getSequenceNumber() > ownStamp.getSequenceNumber())) {
             return Verdict.SUPERSEDED;
         }
-        // Two old disks beside the current one know only its earlier stamps.
+        // Two old disks know only the earlier stamps of the current one, as do two current disks of one from a later
+        // copy.
         boolean mayBeAhead = verifiedPeers.isEmpty()
                 && stamps.stream()
                         .anyMatch(stamp -> stamp.getSequenceNumber() == 0
                                 || member.getState().getOwnStampIdsList().contains(stamp.getId()));
-        return mayBeAhead ? Verdict.ACCEPTED : Verdict.DIVERGED;
+        return mayBeAhead ? Verdict.UNDECIDED : Verdict.DIVERGED;
     }
 
     /** Returns whether neither replica knows the stamp of the other. Then one has a bad disk, and only the third shows which. */
-    static boolean areUnrelated(Peer first, Peer second) {
+    private static boolean areUnrelated(Peer first, Peer second) {
         return lacksStamp(first, second) && lacksStamp(second, first);
     }
 
     private static boolean lacksStamp(Peer holder, Peer member) {
-        return !member.status().getVerified()
-                && member.getState().getStampedJoinEpoch() != 0
-                && !getStamp(holder, member).equals(getStamp(member, member));
+        return !member.status().getVerified() && lacksStamp(holder.getState(), member.getState(), getPosition(member));
+    }
+
+    /** Returns whether {@code member}, the replica at {@code position}, has a stamp that {@code holder} should know and does not. */
+    static boolean lacksStamp(ShardState holder, ShardState member, int position) {
+        return member.getStampedJoinEpoch() != 0 && !getStamp(holder, position).equals(getStamp(member, position));
     }
 
     private static JoinStamp getStamp(Peer holder, Peer member) {

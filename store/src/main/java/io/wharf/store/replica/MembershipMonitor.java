@@ -26,6 +26,10 @@ final class MembershipMonitor {
     /** A pairing ends an outage, so it waits for only this fraction of the exclusion timeout. */
     private static final int PAIRING_TIMEOUT_DIVISOR = 6;
 
+    private static final String CONFLICT_CAUSE =
+            "its peers do not know its last start; replace a directory that has been used in a copy of this cluster,"
+                    + " or if two disks are empty or old, start one of those with --accept-data-loss";
+
     private final ShardClient shard;
     private final Proposer proposer;
     private final Replica replica;
@@ -87,11 +91,25 @@ final class MembershipMonitor {
     private void removeRejectedDisks(Map<Integer, Peer> answering) {
         List<Peer> replicas = List.copyOf(answering.values());
         Peer self = answering.get(nodeIndex);
-        answering.values().removeIf(member -> JoinStamps.checkDisk(member, replicas) != JoinStamps.Verdict.ACCEPTED);
-        if (self != null && !answering.containsKey(nodeIndex)) {
+        boolean hasOverride = replicas.size() == 2 ? replica.isDiskTrusted() : acceptsDataLoss.getAsBoolean();
+        answering.values().removeIf(member -> switch (JoinStamps.checkDisk(member, replicas)) {
+            case ACCEPTED -> false;
+            case UNDECIDED -> !hasOverride;
+            case SUPERSEDED, DIVERGED -> true;
+        });
+        if (self == null || answering.containsKey(nodeIndex)) {
+            replica.setConflictCause(null);
+        } else if (JoinStamps.checkDisk(self, replicas) != JoinStamps.Verdict.UNDECIDED) {
             rejectLocalDisk(self, replicas);
-        } else if (self != null && replicas.size() == 2 && !replica.isDiskTrusted()) {
-            answering.values().removeIf(peer -> JoinStamps.areUnrelated(self, peer));
+        } else {
+            if (replica.findRefusalCause().isEmpty()) {
+                LOG.warn(
+                        "shard {} does not use node {}: {}",
+                        shard.getShard().getFirstSlot(),
+                        nodeIndex,
+                        CONFLICT_CAUSE);
+            }
+            replica.setConflictCause(CONFLICT_CAUSE);
         }
     }
 

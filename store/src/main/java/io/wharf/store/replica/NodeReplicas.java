@@ -54,6 +54,9 @@ public final class NodeReplicas {
     private volatile Assignment durableAssignment;
     private volatile boolean mapConfirmed;
 
+    /** The version of the map on the disk at the start, until {@link MapVerifier} accepts it. Otherwise 0. */
+    private volatile long unverifiedMapVersion;
+
     /** Opens the replicas. {@code incarnation} must differ from that of every earlier start. */
     public NodeReplicas(int nodeIndex, RowStore rows, BlobStore blobs, long incarnation) {
         this.nodeIndex = nodeIndex;
@@ -68,6 +71,7 @@ public final class NodeReplicas {
                             shard -> writerAssignment.replicas().put(shard.getFirstSlot(), openReplica(layout, shard)));
         });
         durableAssignment = writerAssignment;
+        unverifiedMapVersion = writerAssignment.getMapVersion();
         verifier = new DiskVerifier(rows, blobs, this::getAssignment);
     }
 
@@ -126,6 +130,20 @@ public final class NodeReplicas {
     /** Records that a quorum has answered a request with this node's cluster id. */
     void confirmMap() {
         mapConfirmed = true;
+    }
+
+    /** Returns false while the map may be one that only a copy of the cluster has chosen. */
+    boolean isMapVerified() {
+        return isMapVerified(durableAssignment);
+    }
+
+    private boolean isMapVerified(Assignment assignment) {
+        return assignment.getMapVersion() > unverifiedMapVersion
+                || assignment.getMapVersion() <= ShardLayout.INITIAL_VERSION;
+    }
+
+    void markMapVerified() {
+        unverifiedMapVersion = 0;
     }
 
     /** Returns the durable record with its content, even if the node no longer holds the key's shard. Needs a map. */
@@ -270,9 +288,16 @@ public final class NodeReplicas {
     }
 
     private Reply.Builder reportMap(Reply.Code code, Request request, Assignment assignment) {
+        boolean isVerified = isMapVerified(assignment);
+        if (!isVerified && code == Reply.Code.OTHER_VERSION && assignment.getMapVersion() >= request.getMapVersion()) {
+            // The sender cannot repeat the request with another map, so it must wait for the other replicas.
+            return Messages.createReply(Reply.Code.UNREACHABLE);
+        }
         Reply.Builder reply = Messages.createReply(code).setMapVersion(assignment.getMapVersion());
         ShardLayout layout = assignment.layout();
-        if (layout != null && layout.getVersion() > request.getMapVersion()) {
+        if (layout != null
+                && layout.getVersion() > request.getMapVersion()
+                && (isVerified || request.getAcceptsUnverifiedMap())) {
             reply.setMap(layout.getMap())
                     .setMapConfirmed(mapConfirmed
                             || assignment.replicas().values().stream()

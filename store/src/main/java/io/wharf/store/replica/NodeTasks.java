@@ -37,6 +37,7 @@ public final class NodeTasks {
     private final MoveSpace moveSpace;
     private final int witnessCount;
     private final WitnessRestore witnessRestore;
+    private final MapVerifier mapVerifier;
     private Set<Replica> startedReplicas = Set.of();
 
     /** The version that the first read of the map register returned, or 0. An old disk may have an older one. */
@@ -66,6 +67,7 @@ public final class NodeTasks {
         this.witnessCount =
                 (int) seedNodes.stream().filter(Witnesses::isWitness).count();
         this.witnessRestore = new WitnessRestore(router, nodeIndex);
+        this.mapVerifier = new MapVerifier(router, seedNodes, replicas);
     }
 
     /** Lets a node that has lost its rows find its peers by {@code map}, which it held before. */
@@ -74,8 +76,11 @@ public final class NodeTasks {
     }
 
     public void startTasks() {
-        if (settings.acceptDataLoss()) {
-            router.trustOnlyRemainingMap();
+        router.trustOnlyRemainingMap(settings.acceptDataLoss());
+        if (!replicas.isMapVerified()) {
+            router.withholdMaps(replicas.getAssignment().getMapVersion());
+            runner.startTask(
+                    "map-check", mapVerifier::verifyMap, () -> ReplicaTasks.RECOVERY_INTERVAL, replicas::isMapVerified);
         }
         if (settings.trustDisk()) {
             replicas.getAssignment().replicas().values().forEach(Replica::trustDisk);
@@ -96,7 +101,15 @@ public final class NodeTasks {
                 "drop", new ShardDrop(router, replicas)::dropUnassignedShards, settings::repairInterval, () -> false);
         if (settings.replacementDelay().isPositive()) {
             NodeReplacement replacement = new NodeReplacement(router, register, nodeIndex, settings.replacementDelay());
-            runner.startTask("replace", replacement::replaceSilentNode, settings::repairInterval, () -> false);
+            runner.startTask(
+                    "replace",
+                    () -> {
+                        if (replicas.isMapVerified()) {
+                            replacement.replaceSilentNode();
+                        }
+                    },
+                    settings::repairInterval,
+                    () -> false);
         }
     }
 
@@ -114,11 +127,12 @@ public final class NodeTasks {
         if (router.isRefusedAsForeign()) {
             return Optional.of(FOREIGN_DISK_MESSAGE);
         }
-        Optional<String> suspensionCause = assignment.replicas().values().stream()
-                .flatMap(replica -> replica.findSuspensionCause().stream())
-                .findFirst();
-        if (suspensionCause.isPresent()) {
-            return suspensionCause;
+        Optional<String> refusalCause = assignment.replicas().values().stream()
+                .flatMap(replica -> replica.findRefusalCause().stream())
+                .findFirst()
+                .or(mapVerifier::findRefusalCause);
+        if (refusalCause.isPresent()) {
+            return refusalCause;
         }
         // Every version after the initial one has a cluster id.
         if (confirmedVersion == 0
@@ -158,6 +172,7 @@ public final class NodeTasks {
     private void followMap() {
         if (acceptsDataLoss && isUp()) {
             acceptsDataLoss = false;
+            router.trustOnlyRemainingMap(false);
         }
         startReplicaTasks();
         if (router.getLayout().getVersion() > replicas.getAssignment().getMapVersion()) {
@@ -181,6 +196,9 @@ public final class NodeTasks {
 
     /** All three members of the map's shard plan. They need no leader, since each write of the map is conditional. */
     private void advanceMap() {
+        if (!replicas.isMapVerified()) {
+            return;
+        }
         if (confirmedMapVersion == 0) {
             confirmedMapVersion = register.readLayout().getVersion();
             replicas.confirmMap();

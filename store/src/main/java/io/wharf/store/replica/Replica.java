@@ -24,6 +24,7 @@ final class Replica {
     private volatile boolean superseded;
     private volatile boolean diskTrusted;
     private volatile @Nullable String suspensionCause;
+    private volatile @Nullable String conflictCause;
 
     Replica(MapShard shard, Acceptor acceptor, ReplicaQueries queries) {
         this.shard = shard;
@@ -107,6 +108,15 @@ final class Replica {
 
     Optional<String> findSuspensionCause() {
         return Optional.ofNullable(suspensionCause);
+    }
+
+    /** Reports that the replica waits for a peer or the operator to show whether its disk is from a copy. Null ends that. */
+    void setConflictCause(@Nullable String cause) {
+        conflictCause = cause;
+    }
+
+    Optional<String> findRefusalCause() {
+        return findSuspensionCause().or(() -> Optional.ofNullable(conflictCause));
     }
 
     boolean isDiskTrusted() {

@@ -47,10 +47,21 @@ final class ShardDrop {
         ShardClient client = new ShardClient(router, shard, 0);
         RecordTable table = replicas.openDurableTable(layout, shard);
         Set<Integer> buckets = table.getDigests().keySet();
+        if (!buckets.isEmpty() && !hasVerifiedPair(client)) {
+            return false;
+        }
         buckets.forEach(bucket -> dropRecords(client, table.listBucket(bucket)));
         List<KeyRecord> blobs = table.listPendingBlobs(ByteString.EMPTY, Integer.MAX_VALUE);
         dropRecords(client, blobs);
         return buckets.isEmpty() && blobs.isEmpty();
+    }
+
+    /** The map alone does not show that other nodes hold the records, since it may be that of a copy of the cluster. */
+    private static boolean hasVerifiedPair(ShardClient client) {
+        return Peer.pollReplicas(client).values().stream()
+                        .filter(member -> member.status().getVerified())
+                        .count()
+                >= 2;
     }
 
     private void dropRecords(ShardClient client, List<KeyRecord> records) {

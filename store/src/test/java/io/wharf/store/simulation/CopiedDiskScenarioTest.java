@@ -3,7 +3,11 @@ package io.wharf.store.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.ClusterFormat;
+import io.wharf.store.proto.MapNode;
+import io.wharf.store.proto.Request;
+import io.wharf.store.proto.ShardMap;
 import io.wharf.store.protocol.StoreMembership;
+import io.wharf.store.replica.RebalancePlanner;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 0 starts on its disk from a copy of the cluster, which has the same cluster id. */
 @Tag("slow")
@@ -34,10 +39,187 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         IntStream.rangeClosed(0, restartedPeerCount).forEach(node -> faults.restartNode(node, 0));
         advanceTime(Duration.ofSeconds(5));
 
-        if (!nodes.get(0).isUp()) {
-            assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
-            nodes.get(0).emptyDisk();
+        assertOriginalSurvives(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusesDiskFromACopyOfARunningClusterAtItsFirstRestart(int witnessCount) {
+        startCurrentFormat(witnessCount);
+        putKeys("original-", 10);
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        nodes.forEach(node -> node.restoreSnapshot(ORIGINAL_SNAPSHOT));
+        restartCluster(1);
+        putKeys("copy-", 10);
+
+        nodes.stream().skip(1).forEach(SimulatedNode::restoreLastSnapshot);
+        restartAllNodes();
+
+        assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
+        assertThat(nodes.get(1).isUp()).isEqualTo(witnessCount > 0);
+        assertOriginalSurvives(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void refusesDiskFromACopyBesideAnEmptyDisk(int witnessCount) {
+        startCurrentFormat(witnessCount);
+        runCopyAndOriginal(() -> {});
+
+        nodes.get(0).restoreSnapshot(COPY_SNAPSHOT);
+        nodes.get(2).emptyDisk();
+        restartAllNodes();
+
+        assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
+        assertThat(nodes.get(2).isUp()).isFalse();
+        nodes.get(0).restoreLastSnapshot();
+        faults.startNode(0);
+        assertOriginalSurvives(0);
+    }
+
+    /** Node 5 is the witness. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, false, 0, true",
+        "0, true, 0, true",
+        "0, true, 1, true",
+        "1, true, 0, true",
+        "5, false, 1, true",
+        "5, true, 1, true",
+        "0, false, 0, false",
+        "0, true, 0, false"
+    })
+    void ignoresLaterShardMapOfACopy(int copiedNode, boolean restartsAll, int witnessCount, boolean hasStamps) {
+        startCluster(3, 5, witnessCount);
+        if (hasStamps) {
+            finalizeFormat();
+        }
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        runCopyAndOriginal(() -> {
+            runClient(router -> {
+                StoreMembership membership = new StoreMembership(router);
+                List.of(3, 4).forEach(node -> membership.addNode(node, "copy:" + node));
+                List.of(1, 2).forEach(node -> membership.removeNode(node, false));
+            });
+            awaitCondition(() -> getLayout(0).listNodes(MapNode.State.REMOVED).size() == 2);
+            advanceTime(Duration.ofSeconds(5));
+        });
+        ShardMap originalMap = nodes.get(2).getMap();
+
+        nodes.get(copiedNode).restoreSnapshot(COPY_SNAPSHOT);
+        if (restartsAll) {
+            restartAllNodes();
+        } else {
+            faults.startNode(copiedNode);
+        }
+        advanceTime(Duration.ofSeconds(10));
+        var _ = tryCreateKey("client-with-first-map");
+
+        assertThat(nodes.get(2).getMap()).isEqualTo(originalMap);
+        assertThat(nodes.get(copiedNode).getRecoveryCause()).contains("a copy of this cluster");
+        assertOriginalSurvives(copiedNode);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsFormatVersionBesideAFinalizedCopy(boolean restartsAll) {
+        startCluster(3, 3, 0);
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        runCopyAndOriginal(this::finalizeFormat);
+
+        nodes.get(0).restoreSnapshot(COPY_SNAPSHOT);
+        if (restartsAll) {
+            restartAllNodes();
+        } else {
             faults.startNode(0);
+        }
+        advanceTime(Duration.ofSeconds(10));
+
+        assertOriginalSurvives(0);
+        assertThat(nodes).allMatch(node -> node.getMap().getFormatVersion() == 0);
+    }
+
+    @Test
+    void keepsRecordsOfARemovedNodeUntilTheNewMembersHaveCaughtUp() {
+        startCluster(3, 5, 0);
+        putKeys("original-", 10);
+        advanceTime(Duration.ofSeconds(1));
+        String expectedRowKinds = nodes.get(2).getDisk().listRowKinds().replace("S", "");
+        List.of(3, 4).forEach(node -> nodes.get(node).crashNode());
+        ShardMap.Builder map = nodes.get(2).getMap().toBuilder();
+        map.setVersion(map.getVersion() + 1).getShardsBuilder(0).setVersion(map.getVersion());
+        List.of(1, 2)
+                .forEach(position ->
+                        map.getShardsBuilder(0).getMembersBuilder(position).setNode(position + 2));
+
+        nodes.get(2).receiveRequest(Request.newBuilder().setAdoptMap(map).build(), _ -> {});
+        advanceTime(Duration.ofSeconds(10));
+
+        assertThat(nodes.get(2).getDisk().listRowKinds()).isEqualTo(expectedRowKinds);
+    }
+
+    /** The one bad disk is that of the other node that had accepted the map. */
+    @Test
+    void spreadsChosenMapThatOnlyOneRestartedNodeHolds() {
+        startCluster(3, 4, 0);
+        finalizeFormat();
+        putKeys("original-", 10);
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        runClient(router -> new StoreMembership(router).addNode(3, "spare:3"));
+        awaitCondition(() -> nodes.get(0).getMap().getShardsCount() > 1);
+
+        nodes.stream().skip(1).forEach(SimulatedNode::restoreLastSnapshot);
+        restartAllNodes();
+
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp) && RebalancePlanner.isBalanced(getLayout(1)));
+        assertThat(getLayout(1).findNode(3)).isPresent();
+        assertOriginalSurvives(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsTwoOldDisksFromTheCurrentOne(boolean changesMap) {
+        startCurrentFormat(0);
+        restartCluster(2);
+        if (changesMap) {
+            nodes.get(0).setPlacement("zone", Duration.ZERO);
+            restartCluster(1);
+        }
+        putKeys("original-", 10);
+        List.of(1, 2).forEach(node -> nodes.get(node).restoreSnapshot(ORIGINAL_SNAPSHOT));
+        restartAllNodes();
+        assertThat(nodes.get(0).getRecoveryCause()).contains("--accept-data-loss");
+
+        nodes.get(1).acceptDataLoss();
+        faults.restartNode(1, 0);
+
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        assertOriginalSurvives(0);
+    }
+
+    /** Starts the cluster twice from {@link #ORIGINAL_SNAPSHOT}, and takes a snapshot after each run. */
+    private void runCopyAndOriginal(Runnable changeOfCopy) {
+        restartCluster(1);
+        changeOfCopy.run();
+        putKeys("copy-", 10);
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        nodes.forEach(node -> node.restoreSnapshot(ORIGINAL_SNAPSHOT));
+        restartCluster(1);
+        putKeys("original-", 10);
+        nodes.forEach(SimulatedNode::takeSnapshot);
+    }
+
+    private void restartAllNodes() {
+        nodes.forEach(SimulatedNode::crashNode);
+        IntStream.range(0, nodes.size()).forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(5));
+    }
+
+    /** Empties the disk of {@code copiedNode} if it is refused. */
+    private void assertOriginalSurvives(int copiedNode) {
+        if (nodes.get(copiedNode).getRecoveryCause().contains("a copy of this cluster")) {
+            nodes.get(copiedNode).emptyDisk();
+            faults.startNode(copiedNode);
         }
         awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
         for (int unreachableNode = 0; unreachableNode < 3; unreachableNode++) {
@@ -48,23 +230,14 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         }
     }
 
-    @Test
-    void acceptsTheCurrentDiskBesideTwoOldOnes() {
-        startCurrentFormat(0);
-        restartCluster(2);
-
-        List.of(1, 2).forEach(node -> nodes.get(node).restoreSnapshot(ORIGINAL_SNAPSHOT));
-        IntStream.range(0, 3).forEach(node -> faults.restartNode(node, 0));
-        advanceTime(Duration.ofSeconds(3));
-
-        assertThat(nodes.get(0).getRecoveryCause()).doesNotContain("a copy of this cluster");
-        assertThat(nodes.get(0).getDisk().listRowKinds()).contains("R");
+    private void finalizeFormat() {
+        runClient(router -> new StoreMembership(router).raiseFormatVersion(ClusterFormat.LATEST_VERSION));
+        advanceTime(Duration.ofSeconds(2));
     }
 
     private void startCurrentFormat(int witnessCount) {
         startCluster(3, 3, witnessCount);
-        runClient(router -> new StoreMembership(router).raiseFormatVersion(ClusterFormat.LATEST_VERSION));
-        advanceTime(Duration.ofSeconds(2));
+        finalizeFormat();
         nodes.forEach(SimulatedNode::takeSnapshot);
     }
 

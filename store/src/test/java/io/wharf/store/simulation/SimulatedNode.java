@@ -245,7 +245,10 @@ final class SimulatedNode {
     }
 
     private void readMap() {
-        map = replicas.processQuery(Request.newBuilder().setGetMap(true).build())
+        map = replicas.processQuery(Request.newBuilder()
+                        .setGetMap(true)
+                        .setAcceptsUnverifiedMap(true)
+                        .build())
                 .getMap();
     }
 
