@@ -6,12 +6,12 @@
 
 **Cause.** The [earlier fix](trusted-old-disk-restores-lost-writes.md) makes the third node discard what the pair lacks, because such records may be unfinished writes and must not reappear.
 
-**Fix.** Two consecutive log entries that the pair lacks prove that the first was acknowledged. The third node then keeps its records and is silent, until the operator chooses a history. In every other case, and with `--accept-data-loss`, it first makes a node directory of hard links in `discarded/`, from which a cluster can be rebuilt.
+**Fix.** If the third node has a log entry that the pair lacks, it keeps its records and is silent, until the operator chooses a history. In every other case, and with `--accept-data-loss`, it first makes a node directory of hard links in `discarded/`, from which a cluster can be rebuilt.
 
-**Rejected.** Merging the lost commits back: the pair may have written other entries with the same numbers. Staying out for every discarded record: any crash leaves unfinished writes, so the correct use of the option would need a second one.
+**Rejected.** Merging the lost commits back: the pair may have written other entries with the same numbers. Staying out for every discarded record: only log entries are commits of a database.
 
-**Limit.** A single lost commit cannot be told from an unfinished one. It is only in `discarded/`.
+**A single commit.** The first fix required two consecutive entries, which prove that the first was acknowledged, and so still discarded a single lost commit. It also overlooked entries whose numbers the pair had used again and trimmed. No rule can tell the last entry from an unfinished one: the disks are the same if the trusted node crashed just before its sync, and if it synced, acknowledged and was rolled back. So the operator decides.
 
-**Cost.** The shard has two replicas until the operator decides. `discarded/` keeps its files until it is deleted.
+**Cost.** After a correct use of `--trust-disk`, a third node with an unfinished commit needs `--accept-data-loss`. The shard has two replicas until the operator decides. `discarded/` keeps its files until it is deleted.
 
-**Tests.** In `DiscardedWritesTest`: `keepsCommitsThatATrustedDiskHasLost` and `preservesLostDiskThatReturnsAfterAcceptedDataLoss`. `UnrecognizedDiskTest` is expected to fail.
+**Tests.** In `DiscardedWritesTest`: `keepsCommitsThatATrustedDiskHasLost` and `preservesLostDiskThatReturnsAfterAcceptedDataLoss`. `TrustedDiskScenarioTest.keepsSingleCommitThatATrustedDiskHasLost`.

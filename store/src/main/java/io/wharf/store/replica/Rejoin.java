@@ -6,9 +6,11 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.ShardState;
+import io.wharf.store.protocol.LogKeys;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -108,12 +110,17 @@ final class Rejoin {
     }
 
     private void checkNoCommitIsDiscarded(Peer target, Peer source) {
-        Optional<ByteString> lostKey = TrustedHistory.findLostLogEntry(target, source);
-        if (lostKey.isEmpty()) {
+        NavigableSet<ByteString> lostKeys = TrustedHistory.findLostLogEntries(target, source);
+        if (lostKeys.isEmpty()) {
             return;
         }
-        String cause = "node " + target.node() + " holds acknowledged writes, such as "
-                + lostKey.get().toStringUtf8()
+        // The successor of a log entry is written only after that is chosen.
+        Optional<ByteString> chosenKey = lostKeys.stream()
+                .filter(key -> lostKeys.contains(LogKeys.getNextKey(key)))
+                .findFirst();
+        String cause = "node " + target.node() + " holds "
+                + (chosenKey.isPresent() ? "acknowledged" : "acknowledged or unfinished") + " writes, such as "
+                + chosenKey.orElseGet(lostKeys::first).toStringUtf8()
                 + ", that its peers lacked when --trust-disk was used; rebuild them from this node, or start it with"
                 + " --accept-data-loss to discard those writes";
         if (target.node() == self.node()) {

@@ -19,8 +19,8 @@ import io.wharf.store.replica.Differences.Difference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -116,12 +116,12 @@ final class TrustedHistory {
     }
 
     /**
-     * Returns a log entry of {@code target} that was acknowledged, and that the history of {@code source} lacks. A single void entry
-     * may be an unfinished write, but its successor is written only after it is chosen.
+     * Returns the keys of the log entries of {@code target} that the history of {@code source} lacks. The last one of a log may be
+     * an unfinished write, which no replica can tell from an acknowledged one.
      */
-    static Optional<ByteString> findLostLogEntry(Peer target, Peer source) {
+    static NavigableSet<ByteString> findLostLogEntries(Peer target, Peer source) {
         long epoch = getEpoch(source);
-        Set<ByteString> lostKeys = new TreeSet<>(Records.KEY_ORDER);
+        NavigableSet<ByteString> lostKeys = new TreeSet<>(Records.KEY_ORDER);
         Differences.findDifferences(target, source, differences -> {
             List<ByteString> keys = differences.stream()
                     .filter(difference -> LogKeys.isLogKey(difference.key()) && isVoid(target, difference, epoch))
@@ -135,14 +135,11 @@ final class TrustedHistory {
                         }
                     });
         });
-        return lostKeys.stream()
-                .filter(key -> lostKeys.contains(LogKeys.getNextKey(key)))
-                .findFirst();
+        return lostKeys;
     }
 
     private static boolean mayContainWrite(KeyRecord record, Ballot writeId) {
         return record.getValueLost()
-                || record.getValue().getDeleted()
                 || record.getValue().getWriteId().equals(writeId)
                 || record.getValue().getAncestorsList().contains(writeId);
     }

@@ -63,6 +63,20 @@ final class FaultInjector {
     /** Gives {@code --trust-disk} to half of the starts whose disk has lost nothing. */
     void enableTrustedStarts() {
         hasTrustedStarts = true;
+        discardUnfinishedCommits();
+    }
+
+    /** Acts as the operator, who knows that the trusted disks have lost nothing, and restarts a node that asks for a decision. */
+    private void discardUnfinishedCommits() {
+        for (int index = 0; index < nodes.size(); index++) {
+            SimulatedNode node = nodes.get(index);
+            if (node.isRunning() && node.getRecoveryCause().contains("holds acknowledged or unfinished writes")) {
+                node.crashNode();
+                node.acceptDataLoss();
+                node.startNode(new SimulatedProcess(loop, network, random, index), omitsLastWitness);
+            }
+        }
+        loop.scheduleAction(1_000_000_000, this::discardUnfinishedCommits);
     }
 
     /** Leaves the last witness out of the configuration until a restart of all nodes after {@code delayNanos}. */

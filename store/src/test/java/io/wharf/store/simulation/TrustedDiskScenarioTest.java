@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code --trust-disk} on a disk that has lost writes, which only the third node still holds. */
 @Tag("slow")
@@ -63,6 +64,41 @@ class TrustedDiskScenarioTest extends ScenarioFixture {
             nodes.get(replacedNode).emptyDisk();
         }
         scheduleRestartDuringRejoin();
+        network.healNetwork();
+
+        assertEachPairServesExpectedObjects();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsSingleCommitThatATrustedDiskHasLost(boolean isRewrittenAndTrimmed) {
+        String key = "log/00000000000000000001";
+        startCluster(3, 3, 0);
+        loseWrites(() -> assertThat(tryCreateKey(key)).isTrue());
+        startTrustedPair(trustedNode, partnerNode);
+        if (isRewrittenAndTrimmed) {
+            assertThat(tryCreateKey(key)).isTrue();
+            runOnStore(store -> store.deleteObject(key));
+        }
+
+        network.healNetwork();
+        advanceTime(Duration.ofSeconds(5));
+
+        assertThat(nodes.get(thirdNode).getRecoveryCause()).contains(key, "--accept-data-loss");
+        nodes.get(thirdNode).acceptDataLoss();
+        faults.restartNode(thirdNode, 0);
+        assertEachPairServesExpectedObjects();
+    }
+
+    @Test
+    void rejoinsWithACommitThatTheTrustedPairHasTrimmed() {
+        String key = "log/00000000000000000001";
+        startCluster(3, 3, 0);
+        assertThat(tryCreateKey(key)).isTrue();
+        loseWrites(() -> {});
+        startTrustedPair(trustedNode, partnerNode);
+        runOnStore(store -> store.deleteObject(key));
+
         network.healNetwork();
 
         assertEachPairServesExpectedObjects();
