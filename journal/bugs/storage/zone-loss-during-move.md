@@ -1,19 +1,28 @@
-# The loss of a zone during a shard move stops the shard: open
+# The loss of a zone during a shard move stopped the shard
 
 **Found by** a model-run tester of storage.
 
-**Symptom.** A zone with a storage node and one of two witnesses failed in step 2 of a move. The shard did not serve until the zone returned. No data is lost.
+**Symptom.** A zone with a storage node and one of two witnesses failed in step 2 of a move. The shard did not serve until the zone returned. No data was lost.
 
-**Cause.** The departing replica stops voting. Its successor counts as a restarted replica, and so needs both peers or all witnesses.
+**Cause.** The departing replica stops voting. Its successor counted as a restarted replica, and so needed both peers or all witnesses.
 
-**Attempts**, on paper only.
+**Fix.** A predecessor that voted until the handover holds every vote of its position, and so does an exact copy of it. If a peer and a witness are missing, such a successor fences the other peer and votes, like a replica that never stopped.
+
+A successor that voted and then lost its disk would copy the predecessor again, and forget those votes. So the predecessor offers its votes only in memory, and every takeover consumes the offer with a conditional fence. A successor that bypassed a silent predecessor has raised the peers' epochs, which voids the offer too.
+
+**Rejected.**
 
 | Design | Obstacle |
 |---|---|
 | Hand the replica back | That changes the map, which may be in the stopped shard |
 | Pair through the remaining witness | The failed witness may hold the only attestation of a write |
-| The successor votes at once, because its predecessor has not restarted | A successor that voted with the failed peer, and then lost its disk, would copy the predecessor again and forget those votes. The predecessor must therefore grant this only once. It also does not help once the other two have excluded the successor, after 3 s |
 
-The third design looks sound for short handovers. It was not implemented, because there was no time for the long simulation that a new way to vote needs.
+**Limit.** The shard still waits if one of the three has restarted in step 2, or if the successor took over 3 s and was excluded. That is the state of any excluded replica, and it must not serve:
 
-**Test.** `ZoneLossDuringMoveTest` is expected to fail.
+1. A and B exclude W, and are complete. A and the first witness fail.
+2. W, B and the second witness acknowledge x.
+3. They stop. B's disk is rolled back to before x, and B, A and the first witness continue, as a complete pair must. They report x as absent.
+
+**Cost.** One more request in each handover. Both nodes of the move need this release.
+
+**Tests.** `ZoneLossScenarioTest`, and `StoreSimulationTest.staysLinearizableWhenZonesFailDuringHandovers`.

@@ -57,6 +57,10 @@ final class Acceptor {
         blobBallots.putAll(predecessor.blobBallots);
         status = predecessor.status.toBuilder()
                 .setVoting(predecessor.status.getVoting() && mayVote)
+                .setTransfersVotes(!mayVote
+                        && predecessor.status.getVoting()
+                        && predecessor.status.getVerified()
+                        && !state.hasExcludedNode())
                 .build();
         setState(state);
     }
@@ -325,7 +329,8 @@ final class Acceptor {
                 && !status.getVerified()
                 && !(fence.hasExcludedNode() && excludesNode(status.getState(), fence.getExcludedNode()));
         setState(state);
-        ReplicaStatus.Builder builder = status.toBuilder().setFenceCount(status.getFenceCount() + 1);
+        ReplicaStatus.Builder builder =
+                status.toBuilder().setFenceCount(status.getFenceCount() + 1).clearTransfersVotes();
         if (fence.getStopVoting() || losesPartner) {
             builder.setVoting(false).setGeneration(status.getGeneration() + 1);
         }

@@ -9,6 +9,7 @@ import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -82,6 +83,8 @@ final class Handover {
         }
         // The new generation voids the delayed requests of earlier attempts, whose source may have had another disk.
         self = self.applyFence(Fence.newBuilder().setStopVoting(true));
+        replica.setHoldsTransferredVotes(false);
+        Optional<Peer> transferringPredecessor = Optional.empty();
         ShardState state = ShardState.newBuilder()
                 .setEpoch(self.getState().getEpoch())
                 .setDamaged(true)
@@ -95,19 +98,32 @@ final class Handover {
             RecordCopy.discardDifferingRecords(self, source);
             RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.COPY, this::omitValuesIfFull);
             state = substitute.isPresent() ? deriveExcludedState(source.getState()) : source.getState();
+            transferringPredecessor =
+                    Optional.of(source).filter(peer -> peer.status().getTransfersVotes());
         }
+        WitnessView witnesses = WitnessView.startPoll(shard).get();
+        Map<Integer, Peer> peers = Peer.pollReplicas(shard);
+        // A peer's later epoch may be that of an earlier successor, which has rejoined without the predecessor.
+        long predecessorEpoch = state.getEpoch();
+        boolean receivesVotes = transferringPredecessor.isPresent()
+                && shard.getShard().getWitnessCount() > 0
+                && witnesses.allowsExclusion()
+                && peers.values().stream().anyMatch(peer -> peer.status().getVerified())
+                && peers.values().stream().allMatch(peer -> peer.getState().getEpoch() <= predecessorEpoch);
         // Once both have this version, a predecessor that is unaware of it finds no partner for a quorum.
         // Witnesses refuse such a pair too, so with them a replica that has its predecessor's state need not wait.
-        boolean mayPair = shard.getShard().hasDeparting()
-                && WitnessView.startPoll(shard).get().allowsPairing();
+        boolean mayPair = shard.getShard().hasDeparting() && (witnesses.allowsPairing() || receivesVotes);
         Set<Integer> awaitedNodes = new HashSet<>(shard.getNodes());
         awaitedNodes.remove(nodeIndex);
-        awaitedNodes.removeAll(Peer.pollReplicas(shard).keySet());
+        awaitedNodes.removeAll(peers.keySet());
         // A lost member is the one bad disk, so the departing replica has this version for good.
         awaitedNodes.removeIf(node -> shard.getShard().hasDeparting() && replica.isNodeLost(shard, node));
         if (awaitedNodes.size() > (mayPair ? 1 : 0)) {
             throw new StoreUnavailableException("the handover needs an answer from both other replicas", null);
         }
+        transferringPredecessor.ifPresent(
+                peer -> peer.callIfUnfenced(shard.createRequest().setFence(Fence.newBuilder())));
+        replica.setHoldsTransferredVotes(receivesVotes);
         self.callInGeneration(shard.createRequest().setFinishHandover(state));
         LOG.info("took over a replica of shard {}", shard.getShard().getFirstSlot());
     }

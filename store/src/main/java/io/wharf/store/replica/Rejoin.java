@@ -46,6 +46,10 @@ final class Rejoin {
 
     /** Throws {@link StoreUnavailableException} with the reason if a rejoin is not safe or not possible now. */
     void rejoinShard(boolean trustDisk, boolean acceptDataLoss) {
+        if (sources.stream().anyMatch(source -> source.getState().hasExcludedNode())) {
+            // The silent replica may claim to be complete, also after a fence below has ended its partner's claim.
+            localReplica.setHoldsTransferredVotes(false);
+        }
         TrustedHistory.checkSameHistory(listParticipants());
         if (spreadTrustedHistory(acceptDataLoss)) {
             return;
@@ -72,11 +76,13 @@ final class Rejoin {
             fenceReplicas(Fence.newBuilder());
             catchUpAndVote(false);
         } else if (sources.size() == 1 && needsLostNode()) {
-            voteWithoutLostNode();
+            voteWithLocalRecords("the third node was declared lost");
         } else if (sources.size() == 1 && trustDisk) {
             pairOnTrustedDisk();
         } else if (sources.size() == 1 && witnesses.allowsPairing()) {
             pairWithPeer();
+        } else if (sources.size() == 1 && continuesPredecessor()) {
+            voteWithLocalRecords("it holds all votes of its predecessor");
         } else {
             throw new StoreUnavailableException(
                     "only " + sources.size() + " of 2 peers answer, and none is known to hold every acknowledged write"
@@ -146,6 +152,17 @@ final class Rejoin {
         return localReplica.isNodeLost(shard, self.getThirdNode(sources.getFirst()))
                 && !(witnesses.allowsPairing() && !witnesses.isStale(self) && !witnesses.isStale(sources.getFirst()))
                 && !lacksVotes();
+    }
+
+    /** The replica then equals one that has never stopped, whose quorums and exclusions need only one witness. */
+    private boolean continuesPredecessor() {
+        Peer peer = sources.getFirst();
+        return localReplica.holdsTransferredVotes()
+                && peer.status().getVoting()
+                && peer.status().getVerified()
+                && witnesses.allowsExclusion()
+                && !lacksVotes()
+                && listParticipants().stream().noneMatch(witnesses::isStale);
     }
 
     /** The fence would stop the votes of a paired replica until it has rejoined, and with them the shard. That replica cannot rejoin beside a damaged one, which therefore does not wait. */
@@ -351,15 +368,13 @@ final class Rejoin {
         sources = List.of(source);
     }
 
-    private void voteWithoutLostNode() {
+    private void voteWithLocalRecords(String reason) {
         // The fence replaces the promises, which did not survive the restart.
         fenceReplicas(Fence.newBuilder());
         self.callInGeneration(shard.createRequest()
                 .setStartVoting(
                         createVotingState().setSyncedEpoch(self.getState().getSyncedEpoch())));
-        LOG.warn(
-                "shard {} votes with one peer, because the third node was declared lost",
-                shard.getShard().getFirstSlot());
+        LOG.warn("shard {} votes with one peer, because {}", shard.getShard().getFirstSlot(), reason);
     }
 
     /** Makes the records of both replicas a new {@link TrustedHistory}. The third is excluded meanwhile. */

@@ -23,6 +23,7 @@ final class Replica {
     private volatile boolean restored;
     private volatile boolean superseded;
     private volatile boolean diskTrusted;
+    private volatile boolean holdsTransferredVotes;
     private volatile @Nullable String suspensionCause;
     private volatile @Nullable String conflictCause;
 
@@ -93,6 +94,7 @@ final class Replica {
         durableStatus = acceptor.getStatus();
         if (durableStatus.getVoting()) {
             diskTrusted = false;
+            holdsTransferredVotes = false;
         }
     }
 
@@ -121,6 +123,15 @@ final class Replica {
 
     boolean isDiskTrusted() {
         return diskTrusted;
+    }
+
+    /** Returns whether the replica has every vote of its position from a handover in this run, and has not voted or been excluded since. */
+    boolean holdsTransferredVotes() {
+        return holdsTransferredVotes;
+    }
+
+    void setHoldsTransferredVotes(boolean holdsTransferredVotes) {
+        this.holdsTransferredVotes = holdsTransferredVotes;
     }
 
     void setSilentNodes(List<Integer> silentNodes, List<Integer> unresponsiveNodes) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Starts the nodes and strikes them with random faults, with at most one bad disk at a time. */
 final class FaultInjector {
@@ -26,6 +27,7 @@ final class FaultInjector {
     private boolean hasPartialDiskFaults;
     private boolean hasFenceFaults;
     private boolean hasTrustedStarts;
+    private boolean hasZoneLosses;
     private int diskFaultCount;
     private int restartsUnderExclusion;
 
@@ -58,6 +60,11 @@ final class FaultInjector {
     /** Adds restarts between prepare and accept, without which few runs depend on the fence. */
     void enableFenceFaults() {
         hasFenceFaults = true;
+    }
+
+    /** Makes a voter and a witness fail together during handovers. */
+    void enableZoneLosses() {
+        hasZoneLosses = true;
     }
 
     /** Gives {@code --trust-disk} to half of the starts whose disk has lost nothing. */
@@ -160,6 +167,11 @@ final class FaultInjector {
                     .forEach(client -> network.cutLink(nodes.size() + client, secondNode, 1_500_000_000L));
             return;
         }
+        if (hasZoneLosses && nodes.getLast().isWitness()) {
+            loseZonesInTurn(
+                    shard, random.nextBoolean() ? List.of(secondNode, thirdNode) : List.of(thirdNode, secondNode));
+            return;
+        }
         int index = switch (random.nextInt(4)) {
             case 0 -> Shards.findMoveSource(shard).orElse(secondNode);
             case 1 -> Shards.getMoveTarget(shard);
@@ -168,6 +180,25 @@ final class FaultInjector {
         loop.scheduleAction(
                 random.nextLong(random.nextBoolean() ? 50_000_000 : 500_000_000),
                 () -> damageDisk(index, random.nextLong(100_000_000)));
+    }
+
+    /** Each of {@code voters} fails with another witness. As the first returns, a node of the move gets a bad disk. */
+    private void loseZonesInTurn(MapShard shard, List<Integer> voters) {
+        long durationNanos = random.nextLong(500_000_000, 3_000_000_000L);
+        List<Integer> candidates = Stream.concat(
+                        Stream.of(Shards.getMoveTarget(shard), Shards.getMoveTarget(shard), voters.getLast()),
+                        Shards.findMoveSource(shard).stream())
+                .toList();
+        int damagedIndex = candidates.get(random.nextInt(candidates.size()));
+        startOutage(voters.getFirst(), durationNanos);
+        startOutage(nodes.size() - 1, durationNanos);
+        loop.scheduleAction(durationNanos, () -> {
+            if (!isStopped) {
+                startOutage(voters.getLast(), durationNanos);
+                startOutage(countStorageNodes(), durationNanos);
+                damageDisk(damagedIndex, 0);
+            }
+        });
     }
 
     /**

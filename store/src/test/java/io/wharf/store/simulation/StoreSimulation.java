@@ -136,6 +136,10 @@ final class StoreSimulation {
         }
     }
 
+    void enableZoneLosses() {
+        faults.enableZoneLosses();
+    }
+
     /** Gives each node a random zone, and has silent nodes replaced after a delay that many outages exceed. */
     void enableAutomaticPlacement() {
         nodes.forEach(node -> node.setPlacement("zone-" + random.nextInt(3), Duration.ofSeconds(1)));

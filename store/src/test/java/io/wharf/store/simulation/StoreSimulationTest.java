@@ -110,6 +110,18 @@ class StoreSimulationTest {
         assertThat(operationCounts.average().orElseThrow()).isGreaterThan(20);
     }
 
+    @Test
+    void staysLinearizableWhenZonesFailDuringHandovers() {
+        LongStream operationCounts = LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEED_COUNT, 2))
+                .parallel()
+                .map(seed -> {
+                    StoreSimulation simulation = new StoreSimulation(seed, PlantedBug.NONE, seed % 2 == 0, true);
+                    simulation.enableZoneLosses();
+                    return runSimulation(seed, simulation).operationCount();
+                });
+        assertThat(operationCounts.average().orElseThrow()).isGreaterThan(20);
+    }
+
     /** The simulation itself checks linearizability, and that the store serves again within 5 s. */
     @Test
     void passesTheSeedOfALateResumption() {
