@@ -11,8 +11,12 @@ reports an object as absent. A failed check is an outage, so checkpoints go to t
 
 A confirmation that is valid for 3 s, as for the log store, was rejected: an S3 server restarts faster than that.
 
-**Limit.** A replica that lags by less than two replacements of the token, about 20 s, is not recognised. That would need a new token for each upload, which all nodes would contend for. `RecentBucketReplicaTest` is expected to fail.
+A replica under about 20 s old was still accepted, because it had the current or the previous token. Each upload now replaces the token, makes the catalog forget the previous one, and then checks that its object exists.
+So a replica that lacks an acknowledged upload has an unknown token. Concurrent uploads complete each other's replacements.
+`claim-bucket` could overwrite a node's concurrent replacement in the catalog, after which the whole cluster refused the bucket. It now writes conditionally.
 
-**Cost.** Two more small reads of the bucket and of the catalog for each upload, and one for each listing or batch of deletes. Reads of existing objects and inline commits are unchanged.
+**Limit.** The token proves the state of a replica that applies writes in order. One that copies objects in any order, as S3 replication does, can have the token without an earlier file. Only `wharf verify` finds that.
 
-**Test.** `SplitStoreTest.usesNoBucketThatIsTemporarilyEmpty`, `acknowledgesNoWriteIfTheBucketWasReplacedAfterItsCheck` and `refusesAnOldReplicaOfTheBucket`.
+**Cost.** Each upload makes about seven more sequential requests to the bucket, one of them a conditional write, and two writes of the catalog. Each listing or batch of deletes reads both once more. Reads of existing objects and inline commits are unchanged.
+
+**Test.** `SplitStoreTest.usesNoBucketThatIsTemporarilyEmpty`, `acknowledgesNoWriteIfTheBucketWasReplacedAfterItsCheck`, `refusesAnOldReplicaOfTheBucket`, `refusesAReplicaThatLacksOnlyTheLastFile`, `neverAcceptsBothAnUploadAndAReplicaThatLacksIt` and `claimsTheBucketBesideARunningNode`.

@@ -74,10 +74,28 @@ final class BucketToken {
         }
     }
 
-    /** Makes the catalog know the bucket's token, whatever that is. */
+    /** Makes the catalog forget the predecessor of {@code token}, which the bucket has had. */
+    void confirmToken(String token) {
+        var _ = catalogObjects.updateValue(
+                CATALOG_KEY,
+                Tokens.class,
+                Tokens.INITIAL,
+                stored -> stored.next().equals(token) ? new Tokens(token, token) : stored);
+    }
+
+    /** Makes the catalog know the bucket's token, whatever that is. It does not undo a concurrent replacement. */
     void adoptToken() {
-        String token = readBucketToken();
-        catalogObjects.writeValue(CATALOG_KEY, new Tokens(token, token));
+        while (findKnownToken().isEmpty()) {
+            Tokens earlierTokens = readCatalogTokens();
+            String token = readBucketToken();
+            var _ = catalogObjects.updateValue(
+                    CATALOG_KEY,
+                    Tokens.class,
+                    Tokens.INITIAL,
+                    stored -> stored.equals(earlierTokens) && !stored.containsToken(token)
+                            ? new Tokens(token, token)
+                            : stored);
+        }
     }
 
     private String readBucketToken() {

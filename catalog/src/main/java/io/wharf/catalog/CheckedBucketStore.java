@@ -2,6 +2,7 @@ package io.wharf.catalog;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -9,30 +10,30 @@ import java.util.function.Supplier;
 
 /**
  * The objects of a {@link DataBucket}. Each change, listing and report of an absent object is checked against the bucket's token, so
- * none comes from an emptied bucket, or from one that another copy of the cluster has taken. Content that is found needs no check,
+ * none comes from an emptied bucket, a replica without the last upload, or from one that another copy of the cluster has taken. Content that is found needs no check,
  * because data objects are immutable.
  */
 record CheckedBucketStore(ObjectStore store, DataBucket bucket) implements ObjectStore {
     @Override
     public String putObject(String key, ByteString content) {
-        return runWrite(() -> store.putObject(key, content));
+        return runWrite(key, () -> store.putObject(key, content));
     }
 
     @Override
     public void putFile(String key, Path sourceFile) {
         bucket.prepareChange();
         store.putFile(key, sourceFile);
-        bucket.checkToken();
+        confirmUpload(key);
     }
 
     @Override
     public Optional<String> putObjectIfAbsent(String key, ByteString content) {
-        return runWrite(() -> store.putObjectIfAbsent(key, content));
+        return runWrite(key, () -> store.putObjectIfAbsent(key, content));
     }
 
     @Override
     public Optional<String> putObjectIfMatch(String key, String expectedEtag, ByteString content) {
-        return runWrite(() -> store.putObjectIfMatch(key, expectedEtag, content));
+        return runWrite(key, () -> store.putObjectIfMatch(key, expectedEtag, content));
     }
 
     @Override
@@ -83,11 +84,19 @@ record CheckedBucketStore(ObjectStore store, DataBucket bucket) implements Objec
         return store.findUrl(key);
     }
 
-    private <T> T runWrite(Supplier<T> write) {
+    private <T> T runWrite(String key, Supplier<T> write) {
         bucket.prepareChange();
         T result = write.get();
-        bucket.checkToken();
+        confirmUpload(key);
         return result;
+    }
+
+    /** A replica that replaces the bucket before the new token lacks the object, and a later one has both or is refused. */
+    private void confirmUpload(String key) {
+        bucket.outdateReplicas();
+        if (store.getRange(key, 0, 1).isEmpty()) {
+            throw new StoreUnavailableException("the data bucket has lost " + key + " just after its upload", null);
+        }
     }
 
     private <T> Optional<T> checkAbsence(Optional<T> result) {

@@ -61,6 +61,9 @@ public final class DataBucket {
     /** The token at the last {@link #advanceGeneration} or {@link #maintainGeneration}, or null before the first. */
     private volatile @Nullable String lastToken;
 
+    /** The bucket's generation at that time. */
+    private volatile long lastGeneration;
+
     /** {@code connection} is null if the process has no bucket configured. */
     public DataBucket(ObjectStore logStore, @Nullable Connection connection) {
         this.logStore = logStore;
@@ -152,10 +155,13 @@ public final class DataBucket {
     public void maintainGeneration() {
         if (findAttachment().isPresent()) {
             String token = verifyBucket();
-            if (lastToken == null || token.equals(lastToken)) {
+            // An upload replaces only the token, and a node of cluster format 4 raises only the generation.
+            long generation = readBucketGeneration(getConnection());
+            if (lastToken == null || token.equals(lastToken) || generation == lastGeneration) {
                 raiseGeneration(getConnection(), 0);
             } else {
                 lastToken = token;
+                lastGeneration = generation;
             }
         }
     }
@@ -176,6 +182,13 @@ public final class DataBucket {
         } else {
             checkToken();
         }
+    }
+
+    /** After this call, the catalog knows the token of no replica of the bucket from before it. */
+    void outdateReplicas() {
+        checkToken();
+        BucketToken token = createToken();
+        token.confirmToken(token.replaceToken().orElseThrow(() -> convertRefusal(createTokenError())));
     }
 
     void checkToken() {
@@ -225,12 +238,13 @@ public final class DataBucket {
                 Generation.class,
                 Generation.INITIAL,
                 stored -> new Generation(Math.max(stored.number(), minNumber) + 1));
-        var _ = new JsonObjects(configured.store())
+        lastGeneration = new JsonObjects(configured.store())
                 .updateValue(
                         BUCKET_GENERATION_KEY,
                         Generation.class,
                         Generation.INITIAL,
-                        stored -> stored.number() < generation.number() ? generation : stored);
+                        stored -> stored.number() < generation.number() ? generation : stored)
+                .number();
     }
 
     private void checkGeneration(Connection configured) {

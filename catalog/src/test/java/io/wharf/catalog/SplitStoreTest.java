@@ -2,6 +2,7 @@ package io.wharf.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.wharf.common.ClusterFormat;
@@ -250,6 +251,69 @@ class SplitStoreTest {
                 .hasMessageContaining("claim-bucket");
         store.bucket().transferClaim();
         store.putObject(FILE_KEY, CONTENT);
+    }
+
+    @Test
+    void refusesAReplicaThatLacksOnlyTheLastFile() {
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        Map<String, ByteString> replica = readObjects(bucket);
+        store.putObject(FILE_KEY + "2", CONTENT);
+        Map<String, ByteString> original = readObjects(bucket);
+        replaceObjects(replica);
+
+        assertThatThrownBy(() -> store.putObject(FILE_KEY + "3", CONTENT))
+                .isInstanceOf(StoreUnavailableException.class);
+        assertThatThrownBy(() -> createStore(bucket, "a:1").getObject(FILE_KEY + "2"))
+                .hasMessageContaining("outdated copy");
+        replaceObjects(original);
+        store.putObject(FILE_KEY + "3", CONTENT);
+    }
+
+    /** The replica is from just before the upload, and replaces the bucket between any two requests. */
+    @Test
+    void neverAcceptsBothAnUploadAndAReplicaThatLacksIt() {
+        store.bucket().attachToNewCluster();
+        for (int precedingReadCount = 1; ; precedingReadCount++) {
+            store.bucket().transferClaim();
+            Map<String, ByteString> replica = readObjects(bucket);
+            String key = FILE_KEY + precedingReadCount;
+            AtomicInteger remainingReadCount = new AtomicInteger(precedingReadCount);
+            bucket.afterRead = () -> {
+                if (remainingReadCount.decrementAndGet() == 0) {
+                    replaceObjects(replica);
+                }
+            };
+            Throwable failure = catchThrowable(() -> store.putObject(key, CONTENT));
+            bucket.afterRead = () -> {};
+            if (remainingReadCount.get() > 0) {
+                return;
+            } else if (failure != null) {
+                assertThat(failure).isInstanceOf(StoreUnavailableException.class);
+            } else if (bucket.getObject(key).isEmpty()) {
+                assertThatThrownBy(() -> store.getObject(key)).isInstanceOf(StoreUnavailableException.class);
+            }
+        }
+    }
+
+    /** A node replaces the token between any two requests of the command. */
+    @Test
+    void claimsTheBucketBesideARunningNode() {
+        store.bucket().attachToNewCluster();
+        for (int precedingReadCount = 1; ; precedingReadCount++) {
+            AtomicInteger remainingReadCount = new AtomicInteger(precedingReadCount);
+            bucket.afterRead = () -> {
+                if (remainingReadCount.decrementAndGet() == 0) {
+                    store.bucket().advanceGeneration();
+                }
+            };
+            createStore(bucket, "a:1").bucket().transferClaim();
+            bucket.afterRead = () -> {};
+            store.putObject(FILE_KEY, CONTENT);
+            if (remainingReadCount.get() > 0) {
+                return;
+            }
+        }
     }
 
     /** The second copy starts between any two requests of the first. */
