@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A backup's request that changes of the access policy wait briefly. It is only a hint: the backup still checks that the policy is
- * unchanged. The first writer that has waited for the whole duration ends the pause, so that of a killed backup does not last.
+ * A backup's request that changes of the access policy and resets of sequences wait briefly. It is only a hint: the backup still checks
+ * what has changed. The first writer that has waited for the whole duration ends the pause, so that of a killed backup does not last.
  */
 public final class PolicyPause implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PolicyPause.class);
@@ -37,11 +37,12 @@ public final class PolicyPause implements AutoCloseable {
     @Override
     public void close() {
         if (isRequested) {
+            isRequested = false;
             tryRequest(() -> store.deleteObject(KEY));
         }
     }
 
-    static void awaitEnd(ObjectStore store) {
+    public static void awaitEnd(ObjectStore store) {
         Stopwatch stopwatch = Stopwatch.createStarted();
         for (Optional<Long> millis = readMillis(store); millis.isPresent(); millis = readMillis(store)) {
             if (stopwatch.elapsed().toMillis() >= Math.min(millis.get(), MAX_DURATION.toMillis())) {

@@ -82,9 +82,20 @@ public final class CounterSnapshot {
         return rangesById.keySet().stream().anyMatch(id -> !Objects.equals(findReset(id), earlier.findReset(id)));
     }
 
+    /** Returns false if no counter has had a state that neither snapshot shows. A reset takes the number after the counter's limit. */
+    public boolean mayHaveSeveralResetsSince(CounterSnapshot earlier) {
+        return rangesById.keySet().stream().anyMatch(id -> {
+            Reset reset = findReset(id);
+            StoredBound earlierRange = earlier.rangesById.get(id);
+            return reset != null
+                    && !reset.equals(earlier.findReset(id))
+                    && reset.number() != (earlierRange == null ? 0 : earlierRange.limit()) + 1;
+        });
+    }
+
     /**
      * Undoes each {@code setval} since {@code earlier} that has moved a sequence of {@code state} backward. The result suits any state
-     * that was read between the two snapshots.
+     * that was read between the two snapshots, unless {@link #mayHaveSeveralResetsSince}.
      */
     public CounterSnapshot revertBackwardResets(CounterSnapshot earlier, ManifestLog log, DatabaseState state) {
         Map<String, ByteString> contents = new HashMap<>(contentsByKey);

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.JsonObjects;
+import io.wharf.catalog.PolicyPause;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
@@ -115,6 +116,7 @@ public final class Counters {
 
     /** Gives {@code state} to the blocks that are reserved from now on. The caller makes each node call {@link #discardBlock}. */
     void resetState(long counterId, Generator.State state) {
+        PolicyPause.awaitEnd(log.getStore());
         String reservationId = UUID.randomUUID().toString();
         AtomicLong attemptedNumber = new AtomicLong(Long.MAX_VALUE);
         StoredCounter counter =

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
@@ -38,14 +39,22 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup that succeeds restores what it promises, and no command damages another cluster's objects. */
 class BackupTest extends InProcessCluster {
@@ -331,16 +340,7 @@ class BackupTest extends InProcessCluster {
     @ParameterizedTest
     @CsvSource({"1, false", "100, false", "100, true"})
     void holdsNoRowAboveASequenceThatIsLoweredAfterASnapshot(int resetCount, boolean changesPolicy) throws IOException {
-        catalog.putRole(new Role("admin", true, ScramVerifier.createFromPassword("secret")));
-        try (InProcessEngine engine = new InProcessEngine(owner)) {
-            engine.executeString(DATABASE, "CREATE SEQUENCE ids");
-        }
-        Generator generator;
-        try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
-            generator = Iterables.getOnlyElement(
-                            Iterables.filter(snapshot.getState().getCatalog().getRelations(), SequenceDefinition.class))
-                    .createGenerator();
-        }
+        Generator generator = createSequence();
         Generators generators = counters.database.getGenerators();
         NavigableMap<Long, Long> valuesByVersion = new ConcurrentSkipListMap<>();
         Runnable lowerValue = () -> {
@@ -367,6 +367,68 @@ class BackupTest extends InProcessCluster {
         assertThat(generators.readState(generator).lastValue())
                 .isGreaterThanOrEqualTo(Objects.requireNonNull(valuesByVersion.floorEntry(version))
                         .getValue());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsNoRowAboveASequenceThatIsRaisedAndLoweredInEachPass(boolean changesPolicy) throws Exception {
+        Generator generator = createSequence();
+        Generators generators = counters.database.getGenerators();
+        NavigableMap<Long, Long> valuesByVersion = new ConcurrentSkipListMap<>(Map.of(0L, 1L));
+        AtomicInteger readCount = new AtomicInteger();
+        long version;
+        try (ExecutorService job = Executors.newSingleThreadExecutor()) {
+            AtomicReference<Future<?>> lastStep = new AtomicReference<>(CompletableFuture.completedFuture(true));
+            // The backup continues if a step waits for it.
+            Consumer<Runnable> runStep = step -> {
+                if (lastStep.get().isDone()) {
+                    CountDownLatch end = new CountDownLatch(1);
+                    lastStep.set(job.submit(() -> {
+                        step.run();
+                        end.countDown();
+                    }));
+                    var _ = Uninterruptibles.awaitUninterruptibly(end, Duration.ofMillis(500));
+                }
+            };
+            // Each read of the counters sees the low value, and each read of the log a row with the high one.
+            source.injectAlways(Operation.LIST, "/counters/", request -> {
+                runStep.accept(() -> {
+                    if (changesPolicy) {
+                        catalog.updateAccessPolicy(
+                                policy -> policy.putAccessList("group/" + readCount.incrementAndGet(), PRIVATE_LIST));
+                    }
+                    valuesByVersion.put(counters.putCounter(1, 1), 1L);
+                    generators.setState(generator, new Generator.State(1, true));
+                });
+                return request.get();
+            });
+            source.injectAlways(Operation.LIST, openLog(counters).getCounterBoundPrefix(), request -> {
+                runStep.accept(() -> {
+                    generators.setState(generator, new Generator.State(1000, true));
+                    valuesByVersion.put(counters.putCounter(1, 1000), 1000L);
+                });
+                return request.get();
+            });
+            version = writeBackup(source).databases().getFirst().version();
+        }
+
+        String key = openLog(counters).getCounterPrefix() + generator.counterId();
+        store.putObject(key, restoreNewestBackup().getObject(key).orElseThrow().content());
+        assertThat(generators.readState(generator).lastValue())
+                .isGreaterThanOrEqualTo(Objects.requireNonNull(valuesByVersion.floorEntry(version))
+                        .getValue());
+    }
+
+    private Generator createSequence() {
+        catalog.putRole(new Role("admin", true, ScramVerifier.createFromPassword("secret")));
+        try (InProcessEngine engine = new InProcessEngine(owner)) {
+            engine.executeString(DATABASE, "CREATE SEQUENCE ids");
+        }
+        try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
+            return Iterables.getOnlyElement(
+                            Iterables.filter(snapshot.getState().getCatalog().getRelations(), SequenceDefinition.class))
+                    .createGenerator();
+        }
     }
 
     @Test

@@ -105,7 +105,9 @@ public final class BackupWriter {
             policy = catalog.readAccessPolicy();
         } while (!policy.equals(earlierPolicy) && ++passCount < MAX_PASS_COUNT);
         if (!policy.equals(earlierPolicy)) {
-            policy = copyConsistentCut(catalog, databases);
+            try (ResetCheck resets = new ResetCheck(store)) {
+                policy = copyConsistentCut(catalog, databases, resets);
+            }
         }
         PendingPolicy pending = policy.pendingPolicy();
         if (pending != null && decisionIds.contains(pending.id())) {
@@ -126,11 +128,12 @@ public final class BackupWriter {
     }
 
     /** Replaces {@code databases} with their versions of one moment, and returns the policy of that moment. */
-    private AccessPolicy copyConsistentCut(Catalog catalog, List<BackupManifest.Database> databases) {
+    private AccessPolicy copyConsistentCut(
+            Catalog catalog, List<BackupManifest.Database> databases, ResetCheck resets) {
         Map<String, BackupManifest.Database> copiesById = Maps.uniqueIndex(databases, BackupManifest.Database::id);
         Map<String, Long> copiedVersions = Maps.transformValues(copiesById, BackupManifest.Database::version);
         int failureCount = 0;
-        for (int cutCount = 1; ; cutCount++) {
+        while (true) {
             ClusterCut cut = ClusterCut.readCut(store, catalog, copiedVersions);
             Map<String, Long> changedVersions = Map.copyOf(Maps.filterEntries(
                     Maps.transformValues(cut.databasesById(), ClusterCut.Database::version),
@@ -138,14 +141,14 @@ public final class BackupWriter {
             try (BackupPins pins = new BackupPins(store)) {
                 pins.setVersions(failureCount > 0 ? changedVersions : Map.of());
                 Map<String, CounterSnapshot> earlierCounters = Map.copyOf(lastCounters);
-                boolean hasReset = false;
+                List<ResetCheck.Reads> reads = new ArrayList<>();
                 for (String id : changedVersions.keySet()) {
                     ManifestLog log = new ManifestLog(store, id);
-                    hasReset |= readCounters(log)
-                            .hasResetSince(
-                                    earlierCounters.getOrDefault(log.getDatabasePrefix(), CounterSnapshot.EMPTY));
+                    reads.add(new ResetCheck.Reads(
+                            earlierCounters.getOrDefault(log.getDatabasePrefix(), CounterSnapshot.EMPTY),
+                            readCounters(log)));
                 }
-                if (hasReset && cutCount < MAX_PASS_COUNT) {
+                if (!resets.acceptPass(reads)) {
                     continue;
                 }
                 // No pin keeps the log, so all versions are read before the first is copied.
@@ -242,14 +245,16 @@ public final class BackupWriter {
         LogFollower follower = new LogFollower(log, tableStorage);
         LogHead head = StorageVerifier.replayWholeLog(follower);
         CounterSnapshot earlier = CounterSnapshot.EMPTY;
-        for (int passCount = 1; ; passCount++) {
-            CounterSnapshot counters = readCounters(log);
-            if (!counters.hasResetSince(earlier) || passCount == MAX_PASS_COUNT) {
-                return createSnapshot(log, head, earlier);
+        try (ResetCheck resets = new ResetCheck(store)) {
+            while (true) {
+                CounterSnapshot counters = readCounters(log);
+                if (resets.acceptPass(List.of(new ResetCheck.Reads(earlier, counters)))) {
+                    return createSnapshot(log, head, earlier);
+                }
+                follower.readToEnd();
+                head = follower.getHead();
+                earlier = counters;
             }
-            follower.readToEnd();
-            head = follower.getHead();
-            earlier = counters;
         }
     }
 
