@@ -11,8 +11,12 @@
 The same review suspected more cases, which tests confirmed. With `refresh = false` the position is unknown, so on PostgreSQL 18 the stream has both lists, also if a `REFRESH PUBLICATION` follows.
 Storing one switch was not enough: a second statement during a backlog moved it, and the list between the two never applied. Each statement now appends a `PublicationSwitch`, and the stream passes them in order.
 
-**Still open.** Before PostgreSQL 18, `refresh = false` still switches late. There a stream with both lists would stop for good at a change from before the publication. Only 18 runs in the tests, so this has no test.
+Before PostgreSQL 18, a stream with both lists fails at a change from before one of the publications, so `refresh = false` still switched late and skipped changes.
+`PublicationProbe` now does what 18 does: it opens streams that confirm nothing, finds the ranges of the backlog in which each publication exists, and the subscription applies one range at a time.
+The switch ends after the transactions that were open at the start of the run, since one of them may be older than the publication.
+Connecting during the statement was rejected: `refresh = false` must work without the publisher, and before the publication exists.
 
-**Cost:** A statement that adds a recent publication needs a temporary slot, and waits for the publisher's open write transactions.
+**Cost:** A statement that adds a recent publication needs a temporary slot, and waits for the publisher's open write transactions. Before 18, a switch decodes its backlog once more for each recent publication,
+and opens some dozen short streams to find a creation. If an added publication is absent by then, a failure says nothing about earlier changes, so that search takes some streams for each transaction.
 
-**Test:** `SubscriptionIntegrityTest.switchesPublicationsAtTheStatement`, `keepsTheChangesBetweenTwoAddedPublications`, `appliesEachOfSeveralReplacedPublications` and `keepsTheChangesAfterAPublicationIsSetWithoutARefresh`.
+**Test:** `SubscriptionIntegrityTest.switchesPublicationsAtTheStatement`, `keepsTheChangesBetweenTwoAddedPublications`, `appliesEachOfSeveralReplacedPublications` and `keepsTheChangesAfterAPublicationIsSetWithoutARefresh`. `Postgres17SubscriptionTest` covers the earlier releases.

@@ -22,8 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscribed table equals the publisher's, or the subscription stops with a remedy that works. */
 class SubscriptionIntegrityTest extends SubscriptionTestBase {
-    private int markerCount;
-
     @AfterEach
     void disableSubscription() throws SQLException {
         if (!readRows(target, "TABLE pg_subscription").isEmpty()) {
@@ -344,6 +342,50 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         awaitSameRows("SELECT id, tenant, md5(note) FROM orders");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM orders WHERE id = 1",
+                "UPDATE orders SET tenant = 1 WHERE id = 1",
+                "UPDATE orders SET note = NULL WHERE id = 1",
+                "UPDATE orders SET id = 3 WHERE id = 1; UPDATE orders SET id = 1, tenant = 2 WHERE id = 2",
+                "TRUNCATE orders"
+            })
+    void appliesARowThatChangesAfterItEntersTheRowFilter(String laterSql) throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource("UPDATE orders SET tenant = 2 WHERE id = 1");
+        executeOnSource(laterSql);
+        alterSubscription("ENABLE");
+        awaitMarker();
+        awaitSameRows("SELECT id, tenant, md5(note) FROM orders WHERE tenant > 1");
+    }
+
+    @Test
+    void commitsNoLargeValueBeforeItsTransaction() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnTarget("ALTER TABLE markers ADD CONSTRAINT blocker CHECK (id > 0)");
+        executeOnSource("UPDATE orders SET tenant = 2 WHERE id = 1");
+        executeOnSource("UPDATE orders SET note = 'later' WHERE id = 1; INSERT INTO markers VALUES (0)");
+        alterSubscription("ENABLE");
+        awaitError("blocker");
+
+        assertThat(readRows(target, "SELECT note FROM orders")).doesNotContain("later");
+        executeOnTarget("ALTER TABLE markers DROP CONSTRAINT blocker");
+        awaitSameRows("SELECT id, note FROM orders WHERE tenant > 1");
+    }
+
+    /** Leaves the subscription disabled. The rows 1 and 2 have large values, and are outside the filter. */
+    private void subscribeToFilteredOrders() throws SQLException {
+        executeOnBoth(
+                "CREATE TABLE orders (id int, tenant int, note text, PRIMARY KEY (id, tenant)); CREATE TABLE markers (id int)");
+        executeOnSource(
+                "ALTER TABLE orders ALTER note SET STORAGE EXTERNAL; INSERT INTO orders VALUES (1, 1, repeat('x', 9000)), (2, 1, repeat('y', 9000))");
+        createSubscription("TABLE markers, orders WHERE (tenant > 1)");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+    }
+
     @Test
     void truncatesPartitionsAndReferencedTables() throws Exception {
         executeOnBoth("""
@@ -573,12 +615,6 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         awaitMarker();
     }
 
-    /** Waits until all earlier transactions are applied. */
-    private void awaitMarker() throws SQLException {
-        executeOnSource("INSERT INTO markers VALUES (%d)".formatted(++markerCount));
-        awaitSameRows("SELECT id FROM markers");
-    }
-
     private void awaitSourceRow(String query) {
         await().atMost(TIMEOUT).until(() -> !readRows(source, query).isEmpty());
     }
@@ -587,10 +623,6 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         source.close();
         postgres.restartAfterCommand("/bin/sh", "-c", shellCommand);
         source = postgres.connect(databaseName);
-    }
-
-    private void executeOnSource(String sql) throws SQLException {
-        TestCluster.executeSql(source, sql);
     }
 
     private void executeOnTarget(String sql) throws SQLException {

@@ -36,13 +36,18 @@ abstract class SubscriptionTestBase {
     final String databaseName = "subscribed_" + DATABASE_COUNT.incrementAndGet();
     Connection source;
     Connection target;
+    int markerCount;
 
     @BeforeAll
     static void startServers(@TempDir Path directory) throws IOException {
-        postgres = PostgresServer.start(
-                Path.of(Programs.getPostgresProgram("")),
-                Map.of("wal_level", "logical", "fsync", "off", "max_replication_slots", "60", "max_wal_senders", "60"));
+        postgres = startPublisher(Programs.getPostgresProgram(""));
         cluster = TestCluster.start(directory, "ingest", "etl");
+    }
+
+    static PostgresServer startPublisher(String programDirectory) throws IOException {
+        return PostgresServer.start(
+                Path.of(programDirectory),
+                Map.of("wal_level", "logical", "fsync", "off", "max_replication_slots", "60", "max_wal_senders", "60"));
     }
 
     @AfterAll
@@ -92,6 +97,16 @@ abstract class SubscriptionTestBase {
     void executeOnBoth(String sql) throws SQLException {
         TestCluster.executeSql(source, sql);
         TestCluster.executeSql(target, sql);
+    }
+
+    /** Waits until all earlier transactions are applied. */
+    void awaitMarker() throws SQLException {
+        executeOnSource("INSERT INTO markers VALUES (%d)".formatted(++markerCount));
+        awaitSameRows("SELECT id FROM markers");
+    }
+
+    void executeOnSource(String sql) throws SQLException {
+        TestCluster.executeSql(source, sql);
     }
 
     void awaitError(String text) {

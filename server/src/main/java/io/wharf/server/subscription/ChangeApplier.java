@@ -9,16 +9,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Applies batches of changes in the open transaction of a session. */
-record ChangeApplier(LocalSession session, TableMapping mapping, PublisherCatalog publisher) {
+record ChangeApplier(
+        LocalSession session, TableMapping mapping, PublisherCatalog publisher, FetchedValues fetchedValues) {
     void applyChanges(List<ChangeDecoder.Message> messages) {
         Map<Integer, TableChanges> changesByOid = new LinkedHashMap<>();
         for (ChangeDecoder.Message message : messages) {
             if (message instanceof ChangeDecoder.RowChange change) {
-                getChanges(changesByOid, change.relation()).addChange(change);
+                addChange(getChanges(changesByOid, change.relation()), change);
             } else if (message instanceof ChangeDecoder.Truncation(List<ChangeDecoder.Relation> relations)) {
-                relations.forEach(relation -> changesByOid.remove(relation.oid()));
+                for (ChangeDecoder.Relation relation : relations) {
+                    changesByOid.remove(relation.oid());
+                    fetchedValues.removeTable(relation.oid());
+                }
                 truncateTables(relations.stream()
                         .map(relation -> mapping.resolveTable(relation.oid(), relation.name()))
                         .toList());
@@ -28,6 +33,26 @@ record ChangeApplier(LocalSession session, TableMapping mapping, PublisherCatalo
             }
         }
         changesByOid.values().forEach(TableChanges::applyChanges);
+    }
+
+    private void addChange(TableChanges changes, ChangeDecoder.RowChange change) {
+        List<@Nullable String> oldRow = change.oldRow();
+        List<@Nullable String> newRow = change.newRow();
+        boolean lacksOldValues = oldRow == null || fetchedValues.removeRow(change.relation(), oldRow);
+        if (!lacksOldValues || newRow == null) {
+            changes.addChange(change);
+            return;
+        }
+        if (oldRow != null) {
+            changes.addChange(change.withRows(oldRow, null));
+        }
+        if (newRow.contains(ChangeDecoder.UNCHANGED)) {
+            // The size of a batch does not include fetched values, so at most one row has them.
+            changes.applyChanges();
+            fetchedValues.completeRow(change).ifPresent(row -> changes.addChange(change.withRows(null, row)));
+        } else {
+            changes.addChange(oldRow == null ? change : change.withRows(null, newRow));
+        }
     }
 
     private TableChanges getChanges(Map<Integer, TableChanges> changesByOid, ChangeDecoder.Relation relation) {

@@ -40,8 +40,13 @@ final class ChangeDecoder {
             Relation relation,
             @Nullable List<@Nullable String> oldRow,
             @Nullable List<@Nullable String> newRow,
-            boolean omitsOldRow)
-            implements Message {}
+            boolean omitsOldRow,
+            int transactionId)
+            implements Message {
+        RowChange withRows(@Nullable List<@Nullable String> otherOldRow, @Nullable List<@Nullable String> otherNewRow) {
+            return new RowChange(relation, otherOldRow, otherNewRow, false, transactionId);
+        }
+    }
 
     /** A change of a row whose message was too large to read. */
     record OversizedChange(Relation relation, int sizeBytes) implements Message {}
@@ -53,6 +58,7 @@ final class ChangeDecoder {
 
     private final Map<Integer, Relation> relationsByOid = new HashMap<>();
     private long definitionCount;
+    private int transactionId;
 
     /** Returns null for a message that only describes later ones. */
     @Nullable
@@ -60,7 +66,9 @@ final class ChangeDecoder {
         char type = (char) input.get();
         switch (type) {
             case 'B' -> {
-                return new Begin(input.getLong(), input.getLong() + POSTGRES_EPOCH_MICROS);
+                Begin begin = new Begin(input.getLong(), input.getLong() + POSTGRES_EPOCH_MICROS);
+                transactionId = input.getInt();
+                return begin;
             }
             case 'C' -> {
                 input.position(input.position() + 1 + Long.BYTES);
@@ -74,7 +82,8 @@ final class ChangeDecoder {
                         relation,
                         type == 'I' ? null : firstRow,
                         type == 'D' ? null : input.hasRemaining() ? readRow(input) : firstRow,
-                        omitsOldRow);
+                        omitsOldRow,
+                        transactionId);
             }
             case 'T' -> {
                 int tableCount = input.getInt();

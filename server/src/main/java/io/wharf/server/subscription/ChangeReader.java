@@ -51,6 +51,7 @@ final class ChangeReader {
     private long sentPosition;
     private long batchPosition;
     private long nextCommitPosition;
+    private volatile long requestedPosition;
     private boolean expectsRepetition;
     private boolean isPublisherReverted;
 
@@ -100,6 +101,7 @@ final class ChangeReader {
                     if (isNewTransaction()) {
                         history = history.addTransaction(Objects.requireNonNull(transaction), commit.endPosition());
                         end = new BatchEnd(history, commit.timeMicros(), false);
+                        advanceSentPosition(commit.endPosition());
                     }
                     transaction = null;
                 }
@@ -160,9 +162,19 @@ final class ChangeReader {
         }
     }
 
+    /** Makes an idle stream end a batch soon after {@code position}, or the end position if that is lower, and returns it. Any thread may call this. */
+    long requestBatchEnd(long position) {
+        requestedPosition = Math.min(position, bounds.endPosition());
+        return requestedPosition;
+    }
+
     private boolean isIdleBatchDue(long elapsedNanos) {
-        boolean hasJustCaughtUp = sentPosition >= bounds.catchUpPosition() && batchPosition < bounds.catchUpPosition();
+        boolean hasJustCaughtUp = hasJustReached(bounds.catchUpPosition()) || hasJustReached(requestedPosition);
         return elapsedNanos >= (hasJustCaughtUp ? BATCH_NANOS : IDLE_BATCH_NANOS);
+    }
+
+    private boolean hasJustReached(long position) {
+        return sentPosition >= position && batchPosition < position;
     }
 
     private Batch endBatch(List<ChangeDecoder.Message> changes, BatchEnd end) {

@@ -160,19 +160,16 @@ final class Publisher implements AutoCloseable {
         return connection.getMetaData().getDatabaseMajorVersion() >= SKIPPED_PUBLICATIONS_MAJOR_VERSION;
     }
 
-    /** Returns whether one of the publications has been dropped, and a stream would skip its changes instead of failing. */
-    boolean skipsDroppedPublication(List<String> publicationNames) throws SQLException {
-        if (skipsAbsentPublications()) {
-            for (String name : publicationNames) {
-                if (!hasPublication(name)) {
-                    return true;
-                }
+    boolean hasAbsentPublication(List<String> publicationNames) throws SQLException {
+        for (String name : publicationNames) {
+            if (!hasPublication(name)) {
+                return true;
             }
         }
         return false;
     }
 
-    private boolean hasPublication(String name) throws SQLException {
+    boolean hasPublication(String name) throws SQLException {
         return !runSql("SELECT 1 FROM pg_publication WHERE pubname = ?", name).isEmpty();
     }
 
@@ -189,6 +186,15 @@ final class Publisher implements AutoCloseable {
         String name = generateSlotName();
         runSql("SELECT FROM pg_create_logical_replication_slot(?, 'pgoutput', true)", name);
         return name;
+    }
+
+    /** Returns a position after the end of each write transaction that is open now. */
+    long awaitOpenTransactions() throws SQLException {
+        String name = createTemporarySlot();
+        List<List<String>> rows =
+                runSql("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ?", name);
+        runSql("SELECT pg_drop_replication_slot(?)", name);
+        return parsePosition(rows.getFirst().getFirst());
     }
 
     /** Creates the subscription's slot from the slot {@code temporaryName} without waiting, and returns its position. */

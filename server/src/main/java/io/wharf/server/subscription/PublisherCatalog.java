@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the publisher's current state while the replication connection streams. It connects at its first use. One thread at a time uses it. */
 final class PublisherCatalog implements AutoCloseable {
+    /** {@code transactionId} has written the row. */
+    record Value(String text, int transactionId) {}
+
     private final Subscription subscription;
     private @Nullable Publisher publisher;
 
@@ -46,16 +49,24 @@ final class PublisherCatalog implements AutoCloseable {
                 .getFirst());
     }
 
+    /** Returns a position after each visible commit, flushed or not. It is never just after a page header, where no record may end. */
+    long readInsertPosition() {
+        return Publisher.parsePosition(runSql("""
+                        SELECT CASE WHEN page_offset <= 40 THEN lsn - page_offset ELSE lsn END
+                        FROM (SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END OFFSET 0) p (lsn),
+                            mod(lsn - '0/0', current_setting('wal_block_size')::int) page_offset""").getFirst().getFirst());
+    }
+
     /** Returns the current text in the column {@code columnIndex} of the row with the key of {@code row}, unless it is NULL or the row is gone. */
-    Optional<String> fetchValue(ChangeDecoder.Relation relation, List<@Nullable String> row, int columnIndex) {
+    Optional<Value> fetchValue(ChangeDecoder.Relation relation, List<@Nullable String> row, int columnIndex) {
         TableName name = listTableNames(List.of(relation.oid()), List.of()).get(relation.oid());
         if (name == null || relation.keyIndexes().isEmpty()) {
             return Optional.empty();
         }
         return runSql(
                         """
-                        SELECT octet_length(v), CASE WHEN octet_length(v) <= %d THEN v ELSE '' END
-                        FROM (SELECT concat(%s) FROM %s %s WHERE %2$s IS DISTINCT FROM NULL AND %s OFFSET 0) s (v)""".formatted(
+                        SELECT octet_length(v), x, CASE WHEN octet_length(v) <= %d THEN v ELSE '' END
+                        FROM (SELECT concat(%s), xmin FROM %s %s WHERE %2$s IS DISTINCT FROM NULL AND %s OFFSET 0) s (v, x)""".formatted(
                                 MessageInput.MAX_MESSAGE_BYTES,
                                 TableName.quoteName(relation.columnNames().get(columnIndex)),
                                 isPartitioned(relation.oid()) ? "" : "ONLY",
@@ -72,7 +83,7 @@ final class PublisherCatalog implements AutoCloseable {
                     if (sizeBytes > MessageInput.MAX_MESSAGE_BYTES) {
                         throw MessageInput.createSizeError(name, sizeBytes);
                     }
-                    return result.getLast();
+                    return new Value(result.getLast(), Integer.parseUnsignedInt(result.get(1)));
                 });
     }
 

@@ -28,6 +28,7 @@ final class SubscriptionRun implements AutoCloseable {
     private final SubscriptionStore store;
     private final PublisherCatalog publisherCatalog;
     private final TableMapping mapping;
+    private final FetchedValues fetchedValues;
     private final ChangeApplier applier;
     private final long isolationPosition;
     private final Runnable progressListener;
@@ -59,7 +60,8 @@ final class SubscriptionRun implements AutoCloseable {
         this.store = new SubscriptionStore(session);
         this.publisherCatalog = new PublisherCatalog(entry.definition());
         this.mapping = new TableMapping(entry.definition().tables(), session, publisherCatalog);
-        this.applier = new ChangeApplier(session, mapping, publisherCatalog);
+        this.fetchedValues = new FetchedValues(publisherCatalog);
+        this.applier = new ChangeApplier(session, mapping, publisherCatalog, fetchedValues);
         this.isolationPosition = isolationPosition;
         this.progressListener = progressListener;
     }
@@ -78,11 +80,17 @@ final class SubscriptionRun implements AutoCloseable {
     /** Copies the new tables from one snapshot, in one commit that also changes the definition. */
     void copyTables() throws SQLException, InterruptedException {
         StreamHistory history = verifyPublisher();
-        List<PublicationSwitch> switches = new ArrayList<>();
+        List<PublicationProbe.Range> ranges = new ArrayList<>();
+        long rangeStart = history.position();
+        boolean hasCopiedTables = entry.definition().tables().size()
+                > entry.definition().listUncopiedTables().size();
         for (Subscription definition = entry.definition();
-                !definition.listSwitches().isEmpty();
+                hasCopiedTables && !definition.listSwitches().isEmpty();
                 definition = definition.withoutFirstSwitch()) {
-            switches.add(new PublicationSwitch(getSwitchPosition(definition), selectPublications(definition)));
+            while (rangeStart < getSwitchPosition(definition)) {
+                ranges.add(findRange(definition, rangeStart));
+                rangeStart = ranges.getLast().endPosition();
+            }
         }
         long position = publisher.beginSnapshot();
         session.beginChanges();
@@ -97,12 +105,12 @@ final class SubscriptionRun implements AutoCloseable {
                                 : table)
                         .toList());
         ChangeReader.BatchEnd end;
-        if (copied.tables().size() > entry.definition().listUncopiedTables().size()) {
-            for (PublicationSwitch pendingSwitch : switches) {
-                if (history.position() < pendingSwitch.position()) {
-                    history = catchUp(copied, history, pendingSwitch.previousNames(), pendingSwitch.position())
-                            .history();
-                }
+        if (hasCopiedTables) {
+            for (PublicationProbe.Range range : ranges) {
+                history = range.publicationNames().isEmpty()
+                        ? StreamHistory.createEmpty(history.systemId(), List.of(), range.endPosition())
+                        : catchUp(copied, history, range.publicationNames(), range.endPosition())
+                                .history();
             }
             end = catchUp(copied, history, copied.publicationNames(), position);
         } else {
@@ -111,6 +119,7 @@ final class SubscriptionRun implements AutoCloseable {
                     sourceMicros,
                     false);
         }
+        fetchedValues.finishTransaction();
         session.leaveOwner();
         store.advancePosition(entry, committedPosition, end.history(), end.sourceMicros(), true);
         store.replaceDefinition(entry, copied);
@@ -143,35 +152,65 @@ final class SubscriptionRun implements AutoCloseable {
      */
     boolean applyBacklog() throws SQLException, InterruptedException, ExecutionException {
         StreamHistory history = verifyPublisher();
-        List<String> publicationNames = selectPublications(entry.definition());
-        boolean hasPreviousPublications = !entry.definition().listSwitches().isEmpty();
-        long endPosition = hasPreviousPublications ? getSwitchPosition(entry.definition()) : catchUpPosition;
-        if (hasPreviousPublications && history.position() >= endPosition) {
-            store.commitDefinition(entry, entry.definition().withoutFirstSwitch());
-            return false;
+        Subscription definition = entry.definition();
+        if (definition.listSwitches().isEmpty()) {
+            var _ = openReader(
+                    publisher,
+                    definition,
+                    history,
+                    definition.publicationNames(),
+                    new ChangeReader.Bounds(isolationPosition, catchUpPosition, Long.MAX_VALUE));
+            applyStream(catchUpPosition);
+            return true;
         }
-        var _ = openReader(
-                publisher,
-                entry.definition(),
-                history,
-                publicationNames,
-                new ChangeReader.Bounds(
-                        isolationPosition, endPosition, hasPreviousPublications ? endPosition : Long.MAX_VALUE));
-        try {
-            applyStream(endPosition);
-        } catch (SQLException error) {
-            if (publicationNames.equals(entry.definition().publicationNames())
-                    || !SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState())) {
-                throw error;
+        long switchPosition = getSwitchPosition(definition);
+        long endPosition = switchPosition;
+        if (history.position() < switchPosition) {
+            PublicationProbe.Range range = findRange(definition, history.position());
+            endPosition = range.endPosition();
+            if (range.publicationNames().isEmpty()) {
+                store.advancePosition(
+                        entry,
+                        committedPosition,
+                        StreamHistory.createEmpty(history.systemId(), List.of(), endPosition),
+                        sourceMicros,
+                        false);
+            } else {
+                var _ = openReader(
+                        publisher,
+                        definition,
+                        history,
+                        range.publicationNames(),
+                        new ChangeReader.Bounds(isolationPosition, endPosition, endPosition));
+                try {
+                    applyStream(endPosition);
+                } catch (SQLException error) {
+                    if (!SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState())) {
+                        throw error;
+                    }
+                    throw new WharfException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "a publication was dropped during the change of publications: " + error.getMessage(),
+                            error);
+                }
             }
-            // A previous publication has been dropped, so the next ones take over here.
-            executor.close();
-            session.executeSql("ROLLBACK");
         }
-        if (hasPreviousPublications) {
-            store.commitDefinition(entry, entry.definition().withoutFirstSwitch());
+        store.commitDefinition(entry, endPosition < switchPosition ? definition : definition.withoutFirstSwitch());
+        return false;
+    }
+
+    /** Returns the publications of a stream from {@code position}, which is before the first switch of {@code definition}. */
+    private PublicationProbe.Range findRange(Subscription definition, long position)
+            throws SQLException, InterruptedException {
+        List<String> names = selectPublications(definition);
+        long switchPosition = getSwitchPosition(definition);
+        if (publisher.skipsAbsentPublications()) {
+            return new PublicationProbe.Range(names, switchPosition);
         }
-        return !hasPreviousPublications;
+        PublicationProbe.Range range = new PublicationProbe(entry, publisher, switchPosition)
+                .findRange(names, definition.listSwitches().getFirst().previousNames(), position);
+        publisher.releaseSlot(entry);
+        return range;
     }
 
     /** The publisher looks a publication up as of each change, so a new one fails or omits the changes from before its creation. */
@@ -189,8 +228,7 @@ final class SubscriptionRun implements AutoCloseable {
         List<String> previousNames = firstSwitch.previousNames();
         // Without the statement's position, the added publications may apply to any change of the backlog.
         boolean isPositionUnknown = firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION;
-        return (isPositionUnknown && publisher.skipsAbsentPublications())
-                        || publisher.skipsDroppedPublication(previousNames)
+        return isPositionUnknown || publisher.hasAbsentPublication(previousNames)
                 ? Stream.concat(previousNames.stream(), addedNames.stream()).toList()
                 : previousNames;
     }
@@ -227,8 +265,13 @@ final class SubscriptionRun implements AutoCloseable {
         }
         publisher.releaseSlot(entry);
         long slotPosition = publisher.checkSlot(appliedPosition).position();
-        catchUpPosition = identity.flushPosition();
-        checkedPosition = catchUpPosition;
+        checkedPosition = identity.flushPosition();
+        // A transaction that is still open may have a change from before a publication, at which a stream would fail.
+        boolean awaitsTransactions = !publisher.skipsAbsentPublications()
+                && entry.definition().listSwitches().stream()
+                        .anyMatch(pending -> pending.position() == PublicationSwitch.UNKNOWN_POSITION)
+                && publisher.hasRecentPublication(entry.definition().publicationNames());
+        catchUpPosition = awaitsTransactions ? publisher.awaitOpenTransactions() : identity.flushPosition();
         // An earlier release advances the position without the history.
         return stored != null && stored.position() == committedPosition
                 ? stored.discardBefore(slotPosition)
@@ -250,7 +293,7 @@ final class SubscriptionRun implements AutoCloseable {
         return reader;
     }
 
-    /** Runs until it fails, or has committed {@code endPosition}. This thread reads the next batch while another applies the last. */
+    /** Runs until it fails, or has applied {@code endPosition}. This thread reads the next batch while another applies the last. */
     void applyStream(long endPosition) throws SQLException, InterruptedException, ExecutionException {
         ChangeReader changes = Objects.requireNonNull(reader);
         MessageInput input = changes.getStream().getInput();
@@ -265,7 +308,7 @@ final class SubscriptionRun implements AutoCloseable {
                 return !lastApplication.isDone();
             });
             awaitApplication(application, changes.getStream());
-            application = executor.submit(() -> applyBatch(batch), true);
+            application = executor.submit(() -> applyBatch(changes, batch), true);
             ChangeReader.BatchEnd end = batch.end();
             boolean isLast = end != null && end.history().position() >= endPosition;
             if (isLast || input.hasChargedMemory()) {
@@ -290,7 +333,7 @@ final class SubscriptionRun implements AutoCloseable {
         }
     }
 
-    private void applyBatch(ChangeReader.Batch batch) {
+    private void applyBatch(ChangeReader changes, ChangeReader.Batch batch) {
         long expectedPosition = checkedPosition;
         if (!isInTransaction) {
             session.beginChanges();
@@ -302,8 +345,10 @@ final class SubscriptionRun implements AutoCloseable {
         }
         applier.applyChanges(batch.changes());
         ChangeReader.BatchEnd end = batch.end();
-        isInTransaction = end == null;
-        if (end != null) {
+        long minCommitPosition = changes.requestBatchEnd(fetchedValues.getMinCommitPosition());
+        isInTransaction = end == null || end.history().position() < minCommitPosition;
+        if (end != null && !isInTransaction) {
+            fetchedValues.finishTransaction();
             // While the publisher decodes a large transaction, the stream is idle but not current.
             boolean hasProgress = !end.isIdle() || end.history().position() >= expectedPosition;
             sourceMicros = hasProgress ? end.sourceMicros() : sourceMicros;

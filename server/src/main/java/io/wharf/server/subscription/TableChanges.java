@@ -19,7 +19,6 @@ final class TableChanges {
     private record Update(List<@Nullable String> oldRow, List<@Nullable String> newRow) {}
 
     private final LocalSession session;
-    private final PublisherCatalog publisher;
     private final ChangeDecoder.Relation relation;
     private final TableDefinition local;
     /** Empty if rows are identified by all their values. */
@@ -43,7 +42,6 @@ final class TableChanges {
     TableChanges(
             LocalSession session, PublisherCatalog publisher, ChangeDecoder.Relation relation, TableDefinition local) {
         this.session = session;
-        this.publisher = publisher;
         this.relation = relation;
         this.local = local;
         this.isPartitioned = Suppliers.memoize(() -> publisher.isPartitioned(relation.oid()));
@@ -68,7 +66,7 @@ final class TableChanges {
         List<@Nullable String> oldRow = change.oldRow();
         List<@Nullable String> sentRow = change.newRow();
         if (oldRow == null) {
-            List<@Nullable String> row = fetchUnchanged(Objects.requireNonNull(sentRow));
+            List<@Nullable String> row = Objects.requireNonNull(sentRow);
             if (keyIndexes.isEmpty()) {
                 keylessChanges.addChange(null, row);
             } else {
@@ -121,35 +119,6 @@ final class TableChanges {
                                 .formatted(relation.name().formatSql()))
                 .withHint(
                         "Give the table in Wharf the primary key of the partitions, or use REPLICA IDENTITY FULL on them and copy the table again.");
-    }
-
-    /** An update that moves a row into a row filter arrives as an insert, but without the large values that it has not changed. */
-    private List<@Nullable String> fetchUnchanged(List<@Nullable String> sentRow) {
-        if (!sentRow.contains(ChangeDecoder.UNCHANGED)) {
-            return sentRow;
-        }
-        // The size of a batch does not include fetched values, so at most one row has them.
-        applyChanges();
-        List<@Nullable String> row = new ArrayList<>(sentRow);
-        long sizeBytes = 0;
-        for (int index = 0; index < row.size(); index++) {
-            if (ChangeDecoder.UNCHANGED.equals(row.get(index))) {
-                String columnName = relation.columnNames().get(index);
-                String value = publisher
-                        .fetchValue(relation, sentRow, index)
-                        .orElseThrow(() -> new WharfException(
-                                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                        "the publisher sent a row of %s that enters its row filter without the large value of column \"%s\", and no longer has that value"
-                                                .formatted(relation.name().formatSql(), columnName))
-                                .withHint("Use REPLICA IDENTITY FULL on the publisher, and copy the table again."));
-                sizeBytes += value.length();
-                if (sizeBytes > MessageInput.MAX_MESSAGE_BYTES) {
-                    throw MessageInput.createSizeError(relation.name(), Math.toIntExact(sizeBytes));
-                }
-                row.set(index, value);
-            }
-        }
-        return row;
     }
 
     private void addInsert(List<@Nullable String> row) {

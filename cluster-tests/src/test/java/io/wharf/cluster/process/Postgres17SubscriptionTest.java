@@ -1,0 +1,105 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.cluster.harness.Programs;
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Before PostgreSQL 18, a stream fails at a change for which one of its publications did not exist. */
+class Postgres17SubscriptionTest extends SubscriptionTestBase {
+    @BeforeAll
+    static void replacePublisher() throws IOException {
+        postgres.close();
+        postgres = startPublisher(Programs.getToolProgram("WHARF_POSTGRES17_BIN", ""));
+    }
+
+    @BeforeEach
+    void createDisabledSubscription() throws SQLException {
+        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE items (id int); CREATE TABLE markers (id int)");
+        createSubscription("TABLE markers, orders WHERE (id < 1000)");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+    }
+
+    @AfterEach
+    void disableSubscription() throws SQLException {
+        alterSubscription("DISABLE");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ADD,false,false", "SET,false,false", "SET,true,false", "SET,false,true", "SET,true,true"})
+    void keepsTheChangesOfPublicationsWithoutARefresh(String action, boolean dropsPrevious, boolean copiesTable)
+            throws SQLException {
+        insertOrders(1, dropsPrevious ? 3 : 300);
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers, orders WHERE (id BETWEEN 1000 AND 1999)");
+        insertOrders(301, 301);
+        alterSubscription(action + " PUBLICATION second WITH (refresh = false)");
+        insertOrders(1000, 1002);
+        executeOnSource("CREATE PUBLICATION third FOR TABLE markers, orders WHERE (id >= 2000)");
+        alterSubscription(action + " PUBLICATION third WITH (refresh = false)");
+        if (dropsPrevious) {
+            executeOnSource("DROP PUBLICATION changes, second");
+        }
+        insertOrders(2000, 2002);
+        if (copiesTable) {
+            executeOnSource("ALTER PUBLICATION third ADD TABLE items; INSERT INTO items VALUES (1)");
+            alterSubscription("REFRESH PUBLICATION");
+        }
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+    }
+
+    @Test
+    void keepsTheChangesBesideATransactionThatIsOlderThanThePublication() throws SQLException {
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
+            insertOrders(2, 4);
+            executeOnSource("CREATE PUBLICATION second FOR TABLE orders WHERE (id >= 1000)");
+            alterSubscription("ADD PUBLICATION second WITH (refresh = false)");
+            insertOrders(1000, 1002);
+            alterSubscription("ENABLE");
+            insertOrders(1003, 1005);
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        insertOrders(1006, 1008);
+
+        assertAllRowsApplied();
+    }
+
+    @Test
+    void continuesAfterChangesForWhichNoPublicationExisted() throws SQLException {
+        insertOrders(1, 2);
+        alterSubscription("SET PUBLICATION second WITH (refresh = false)");
+        executeOnSource("DROP PUBLICATION changes");
+        executeOnSource("INSERT INTO items VALUES (1); DELETE FROM items");
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers, orders");
+        insertOrders(1000, 1002);
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+    }
+
+    private void assertAllRowsApplied() throws SQLException {
+        awaitMarker();
+        String query = "TABLE orders UNION ALL TABLE items";
+        assertThat(readRows(target, query)).isEqualTo(readRows(source, query));
+    }
+
+    /** Each row has a transaction of its own. */
+    private void insertOrders(int firstId, int lastId) throws SQLException {
+        for (int id = firstId; id <= lastId; id++) {
+            executeOnSource("INSERT INTO orders VALUES (%d)".formatted(id));
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package io.wharf.server.subscription;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes the rows that an update moves into a row filter. They arrive as inserts without the large values that the update has not
+ * changed, and the publisher only has the current values. Those are right once the stream has reached the time of their read, so no
+ * commit is allowed until then. One thread at a time uses it.
+ */
+final class FetchedValues {
+    private record RowKey(int oid, List<@Nullable String> values) {}
+
+    private record AbsentValue(TableName table, String columnName) {}
+
+    private final PublisherCatalog publisher;
+    /** The rows that were completed since the last commit, or could not be. */
+    private final Set<RowKey> keys = new HashSet<>();
+    /** The rows that are not inserted. A later change must delete them, or supply the value. */
+    private final Map<RowKey, AbsentValue> absentValues = new HashMap<>();
+
+    private long minCommitPosition;
+
+    FetchedValues(PublisherCatalog publisher) {
+        this.publisher = publisher;
+    }
+
+    /** Returns the position that the stream must reach before the next commit. */
+    long getMinCommitPosition() {
+        return minCommitPosition;
+    }
+
+    /** Returns whether {@code oldRow} had fetched values. Its key may have belonged to another row at the time of their read. */
+    boolean removeRow(ChangeDecoder.Relation relation, List<@Nullable String> oldRow) {
+        if (keys.isEmpty()) {
+            return false;
+        }
+        RowKey key = createKey(relation, oldRow);
+        absentValues.remove(key);
+        return keys.remove(key);
+    }
+
+    void removeTable(int oid) {
+        keys.removeIf(key -> key.oid() == oid);
+        absentValues.keySet().removeIf(key -> key.oid() == oid);
+    }
+
+    /** Returns the new row of {@code change} with all values, or empty if the publisher no longer has one of them. */
+    Optional<List<@Nullable String>> completeRow(ChangeDecoder.RowChange change) {
+        ChangeDecoder.Relation relation = change.relation();
+        List<@Nullable String> sentRow = Objects.requireNonNull(change.newRow());
+        RowKey key = createKey(relation, sentRow);
+        keys.add(key);
+        List<@Nullable String> row = new ArrayList<>(sentRow);
+        long sizeBytes = 0;
+        boolean mayBeLater = false;
+        for (int index = 0; index < row.size(); index++) {
+            if (!ChangeDecoder.UNCHANGED.equals(row.get(index))) {
+                continue;
+            }
+            Optional<PublisherCatalog.Value> value = publisher.fetchValue(relation, sentRow, index);
+            if (value.isEmpty()) {
+                absentValues.put(
+                        key,
+                        new AbsentValue(relation.name(), relation.columnNames().get(index)));
+                minCommitPosition = publisher.readInsertPosition();
+                return Optional.empty();
+            }
+            sizeBytes += value.get().text().length();
+            if (sizeBytes > MessageInput.MAX_MESSAGE_BYTES) {
+                throw MessageInput.createSizeError(relation.name(), Math.toIntExact(sizeBytes));
+            }
+            row.set(index, value.get().text());
+            mayBeLater |= value.get().transactionId() != change.transactionId();
+        }
+        if (mayBeLater) {
+            minCommitPosition = publisher.readInsertPosition();
+        }
+        return Optional.of(row);
+    }
+
+    /** Precedes each commit. Throws 55000 if a row still lacks a value. */
+    void finishTransaction() {
+        if (!absentValues.isEmpty()) {
+            AbsentValue absent = absentValues.values().iterator().next();
+            throw new WharfException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the publisher sent a row of %s that enters its row filter without the large value of column \"%s\", and no longer has that value"
+                                    .formatted(absent.table().formatSql(), absent.columnName()))
+                    .withHint("Use REPLICA IDENTITY FULL on the publisher, and copy the table again.");
+        }
+        keys.clear();
+    }
+
+    private static RowKey createKey(ChangeDecoder.Relation relation, List<@Nullable String> row) {
+        return new RowKey(
+                relation.oid(),
+                relation.keyIndexes().stream().<@Nullable String>map(row::get).toList());
+    }
+}
