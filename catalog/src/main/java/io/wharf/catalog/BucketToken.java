@@ -1,8 +1,10 @@
 package io.wharf.catalog;
 
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 
 /**
  * A random value that ties a data bucket to one copy of the catalog. It is replaced first in the catalog, which also keeps the previous
@@ -59,14 +61,14 @@ final class BucketToken {
                 return known;
             }
             String token = known.get();
-            Tokens tokens = catalogObjects.updateValue(
+            Tokens tokens = updateValue(catalogObjects,
                     CATALOG_KEY,
                     Tokens.class,
                     Tokens.INITIAL,
                     stored -> stored.next().equals(token)
                             ? new Tokens(token, UUID.randomUUID().toString())
                             : stored);
-            var _ = bucketObjects.updateValue(
+            var _ = updateValue(bucketObjects,
                     BUCKET_KEY,
                     Token.class,
                     Token.INITIAL,
@@ -76,7 +78,7 @@ final class BucketToken {
 
     /** Makes the catalog forget the predecessor of {@code token}, which the bucket has had. */
     void confirmToken(String token) {
-        var _ = catalogObjects.updateValue(
+        var _ = updateValue(catalogObjects,
                 CATALOG_KEY,
                 Tokens.class,
                 Tokens.INITIAL,
@@ -88,13 +90,27 @@ final class BucketToken {
         while (findKnownToken().isEmpty()) {
             Tokens earlierTokens = readCatalogTokens();
             String token = readBucketToken();
-            var _ = catalogObjects.updateValue(
+            var _ = updateValue(catalogObjects,
                     CATALOG_KEY,
                     Tokens.class,
                     Tokens.INITIAL,
                     stored -> stored.equals(earlierTokens) && !stored.containsToken(token)
                             ? new Tokens(token, token)
                             : stored);
+        }
+    }
+
+    /** A write whose outcome is unknown is no error if it or a concurrent one has made {@code update} unnecessary. */
+    private static <T> T updateValue(
+            JsonObjects objects, String key, Class<T> type, T initialValue, UnaryOperator<T> update) {
+        try {
+            return objects.updateValue(key, type, initialValue, update);
+        } catch (StoreUnavailableException error) {
+            T stored = objects.readValue(key, type).orElse(initialValue);
+            if (!update.apply(stored).equals(stored)) {
+                throw error;
+            }
+            return stored;
         }
     }
 
