@@ -1,4 +1,4 @@
-# A bucket load refuses a large text with many commas (open)
+# A bucket load refused a large text with many commas
 
 **Found by** a model-run tester of the fixes of loads.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `MeteredInput` bounds the fields and elements of a row, since millions of them ended a node. It counts separator bytes without parsing, so also those in quoted text. `ParquetFile.locateError` reports any error as one of a column.
 
-**Options.** None was built. The parsers could count fields and elements themselves. The limit stays, because the crash was worse.
+**Fix.** The readers report to an `ObjectMeter` what they are about to allocate: the fields of a CSV record outside quotes, and the elements of values for array and JSON columns. A lack of memory or disk space keeps its code.
 
-**Test.** `FileTransferTest.loadsALargeTextWithManyCommas` is expected to fail. The wrong code has no test.
+**Cost.** In PostgreSQL's text and CSV formats, a task parses array and JSON values on its own thread.
+
+**Test.** `FileTransferTest.loadsALargeTextWithManyCommas`, `refusesAValueWithMillionsOfElements` and `parquetPageThatExceedsTheMemoryIsNoDataError`.

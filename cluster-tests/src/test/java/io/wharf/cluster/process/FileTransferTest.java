@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -186,12 +187,48 @@ class FileTransferTest {
                 "Müller");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"FORMAT csv, HEADER", "FORMAT auto", "FORMAT json"})
+    void loadsALargeTextWithManyCommas(String options) throws Exception {
+        prepareLoad("value text, tags int[]", formatLargeRow(options, "1,".repeat(9_000_000), "{1}"));
+        executeSql(connection, "COPY target FROM %s (%s)".formatted(url, options));
+        assertThat(queryLong(connection, "SELECT length(value) + tags[1] FROM target"))
+                .isEqualTo(18_000_001);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            textBlock = """
+            FORMAT csv, HEADER | int[] | {%s1}
+            FORMAT csv, HEADER | jsonb | [%s1]
+            FORMAT auto        | text[] | {%s1}
+            FORMAT json        | text[] | {%s1}
+            """)
+    void refusesAValueWithMillionsOfElements(String options, String type, String template) throws Exception {
+        prepareLoad(
+                "value text, tags " + type, formatLargeRow(options, "a", template.formatted("1,".repeat(9_000_000))));
+        assertError("COPY target FROM %s (%s, ON_ERROR ignore)".formatted(url, options), "54000", "and elements");
+    }
+
+    private static byte[] formatLargeRow(String options, String value, String tags) {
+        String template = options.contains("json") ? "{\"value\":\"%s\",\"tags\":\"%s\"}\n" : "value,tags\n\"%s\",\"%s\"\n";
+        return Zstd.compress(template.formatted(value, tags).getBytes(UTF_8));
+    }
+
     @Test
-    @KnownIssue(failurePattern = "fields and elements")
-    void loadsALargeTextWithManyCommas() throws Exception {
-        prepareLoad("value text", ("value\n\"" + "1,".repeat(9_000_000) + "\"\n").getBytes(UTF_8));
-        executeSql(connection, "COPY target FROM " + url + " (FORMAT csv, HEADER)");
-        assertThat(queryLong(connection, "SELECT length(value) FROM target")).isEqualTo(18_000_000);
+    void parquetPageThatExceedsTheMemoryIsNoDataError() throws Exception {
+        Path file = directory.resolve("large-page.parquet");
+        Programs.runProgram(
+                        List.of(Programs.getToolProgram("WHARF_PYTHON_BIN", "python"), "-", file.toString()), Map.of(), """
+                        import sys, pyarrow, pyarrow.parquet
+                        values = pyarrow.repeat("x" * 1_000_000, 600)
+                        pyarrow.parquet.write_table(pyarrow.table({"value": values}), sys.argv[1], compression="zstd",
+                            use_dictionary=False, write_statistics=False, data_page_size=1 << 30)
+                        """)
+                .getCheckedOutput();
+        prepareLoad("value text", Files.readAllBytes(file));
+        assertError("COPY target FROM " + url, "53200", "failed to allocate");
     }
 
     @ParameterizedTest

@@ -96,14 +96,14 @@ public final class BucketReader implements Closeable {
                         case null ->
                             new DelimitedFile(input, subject, task.columns(), task.options(), timeZone, converter);
                         case PARQUET -> new RemoteParquetFile(getOrStartWorker(), input, table, converter);
-                        case JSON_LINES -> new JsonLinesFile(input, table, dialect, timeZone, converter);
-                        case CSV -> new CsvFile(input, table, dialect, timeZone, converter);
+                        case JSON_LINES -> new JsonLinesFile(input, table, dialect, timeZone, converter, input);
+                        case CSV -> new CsvFile(input, table, dialect, timeZone, converter, input);
                     }) {
                 InputFile source = format == null
                         ? file
                         : addPartitions(file, key, range.file().url(), converter);
                 for (RowBatch batch = source.readBatch(); batch != null; batch = source.readBatch()) {
-                    converter.convertBatch(source, batch, precedingRowCount.getAsLong(), consumer);
+                    converter.convertBatch(source, batch, precedingRowCount.getAsLong(), input, consumer);
                     input.finishBatch();
                 }
             }
@@ -113,6 +113,8 @@ public final class BucketReader implements Closeable {
                             translateOptions(InputFile.describeError(exception)),
                             exception)
                     .withContext("COPY " + subject);
+        } catch (ObjectMeter.LimitException exception) {
+            throw exception.getError().withContext("COPY " + subject);
         } catch (WharfException error) {
             Cancellation.checkWait();
             throw error.getContext() == null ? error.withContext("COPY " + subject) : error;

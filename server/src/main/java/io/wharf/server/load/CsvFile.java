@@ -43,17 +43,19 @@ final class CsvFile implements InputFile {
     private final Iterator<CSVRecord> records;
 
     private final RowErrors errors;
+    private final ObjectMeter meter;
     private final List<CSVRecord> batchRecords = new ArrayList<>();
     private final long[] batchLineNumbers = new long[BATCH_ROW_COUNT];
 
     private long emptyRowCount;
     private long lineNumber;
 
-    CsvFile(InputStream content, TargetTable table, CsvDialect dialect, ZoneId timeZone, RowErrors errors)
+    CsvFile(InputStream content, TargetTable table, CsvDialect dialect, ZoneId timeZone, RowErrors errors, ObjectMeter meter)
             throws IOException {
         this.timeZone = timeZone;
         this.dialect = dialect;
         this.errors = errors;
+        this.meter = meter;
         this.table = table;
         BufferedReader reader = new BufferedReader(
                 new InputStreamReader(content, dialect.encoding().newDecoder()));
@@ -74,7 +76,7 @@ final class CsvFile implements InputFile {
                 .setNullString("")
                 .setQuoteMode(QuoteMode.ALL_NON_NULL)
                 .get()
-                .parse(reader);
+                .parse(new FieldCountingReader(reader, header, meter));
         records = parser.iterator();
     }
 
@@ -213,6 +215,7 @@ final class CsvFile implements InputFile {
                 continue;
             }
             field.pointCheck().checkField(text, "line", lineNumber);
+            meter.reserveElements(text, field.column().type());
             try {
                 row.add(dialect.convertField(text, field.column().type(), timeZone));
             } catch (UsageException | WharfException exception) {

@@ -1,5 +1,6 @@
 package io.wharf.server.load;
 
+import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.pgwire.copy.CopyDecoder;
 import io.wharf.sql.command.CopyOptions;
@@ -44,7 +45,12 @@ final class DelimitedFile implements InputFile {
                     }
                 },
                 subject,
-                columns,
+                // RowConverter counts the elements of a value before it parses them.
+                columns.stream()
+                        .map(column -> ObjectMeter.hasElements(column.type())
+                                ? new ResultColumn(column.name(), SqlType.TEXT)
+                                : column)
+                        .toList(),
                 options,
                 timeZone);
         decoder.keepBadRows();

@@ -113,8 +113,8 @@ public final class FileLoader {
                         table,
                         dialect,
                         timeOptions.timeZone(),
-                        RowErrors.THROW);
-            case CSV -> new CsvFile(input, table, dialect, timeOptions.timeZone(), RowErrors.THROW);
+                        RowErrors.THROW, ObjectMeter.UNLIMITED);
+            case CSV -> new CsvFile(input, table, dialect, timeOptions.timeZone(), RowErrors.THROW, ObjectMeter.UNLIMITED);
         };
     }
 

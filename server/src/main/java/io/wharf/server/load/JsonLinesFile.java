@@ -48,6 +48,7 @@ final class JsonLinesFile implements InputFile {
     private final CsvDialect dialect;
     private final ZoneId timeZone;
     private final RowErrors errors;
+    private final ObjectMeter meter;
     private final List<DecimalPointCheck> pointChecks;
     private final Map<String, Integer> columnIndexesByKey = new HashMap<>();
     private final BitSet[] absentRows;
@@ -62,12 +63,13 @@ final class JsonLinesFile implements InputFile {
     private boolean endOfInput;
     private long lineNumber;
 
-    JsonLinesFile(InputStream input, TargetTable table, CsvDialect dialect, ZoneId timeZone, RowErrors errors) {
+    JsonLinesFile(InputStream input, TargetTable table, CsvDialect dialect, ZoneId timeZone, RowErrors errors, ObjectMeter meter) {
         this.input = input;
         this.table = table;
         this.dialect = dialect;
         this.timeZone = timeZone;
         this.errors = errors;
+        this.meter = meter;
         columns = table.columns();
         pointChecks = columns.stream()
                 .map(column -> new DecimalPointCheck(column, false, dialect))
@@ -258,6 +260,7 @@ final class JsonLinesFile implements InputFile {
         if (token == JsonToken.VALUE_STRING) {
             String text = JsonText.checkString(parser.getText());
             pointCheck.checkField(text, "line", lineNumber);
+            meter.reserveElements(text, type);
             return family == TypeFamily.JSON
                     ? ScalarConversions.quoteJson(text)
                     : dialect.convertText(text, type, timeZone);
@@ -275,6 +278,7 @@ final class JsonLinesFile implements InputFile {
             List<@Nullable String> elements = new ArrayList<>();
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 elements.add(readValue(parser, elementType, pointCheck));
+                meter.reserveObjects(elements.size());
             }
             return TextFormat.formatValue(elements, SqlType.createArray(SqlType.TEXT), timeZone);
         }

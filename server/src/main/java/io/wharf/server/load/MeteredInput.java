@@ -4,12 +4,11 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
-import java.io.IOException;
 import java.io.InputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 
 /** Charges the heap that a reader needs for the bytes of its current batch, and refuses a row of unbounded size. */
-final class MeteredInput extends ProxyInputStream {
+final class MeteredInput extends ProxyInputStream implements ObjectMeter {
     private static final long MAX_BATCH_BYTES = 64 << 20;
 
     /** Covers the buffers of a reader, and a batch of ordinary rows. */
@@ -19,13 +18,9 @@ final class MeteredInput extends ProxyInputStream {
     private static final int HEAP_BYTES_PER_BYTE = 6;
 
     /** Each field, array element and JSON member may become several objects. */
-    private static final int HEAP_BYTES_PER_SEPARATOR = 64;
-
-    /** The separators within this many first bytes of a batch are not counted. */
-    private static final int UNSCANNED_BYTES = 1 << 20;
+    private static final int HEAP_BYTES_PER_OBJECT = 64;
 
     private final MemoryAccount account;
-    private long separatorCount;
     private long batchBytes;
     private long reservedBytes;
 
@@ -37,26 +32,7 @@ final class MeteredInput extends ProxyInputStream {
 
     void finishBatch() {
         batchBytes = 0;
-        separatorCount = 0;
         resizeReservation(MIN_RESERVED_BYTES);
-    }
-
-    @Override
-    public int read(byte[] bytes) throws IOException {
-        return read(bytes, 0, bytes.length);
-    }
-
-    @Override
-    public int read(byte[] bytes, int offset, int length) throws IOException {
-        int byteCount = in.read(bytes, offset, length);
-        for (int index = offset + Math.clamp(UNSCANNED_BYTES - batchBytes, 0, length);
-                index < offset + byteCount;
-                index++) {
-            byte value = bytes[index];
-            separatorCount += value == ',' || value == ';' || value == '\t' || value == '|' ? 1 : 0;
-        }
-        afterRead(byteCount);
-        return byteCount;
     }
 
     @Override
@@ -69,14 +45,22 @@ final class MeteredInput extends ProxyInputStream {
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a row exceeds this node's limit of " + limitBytes + " bytes, or has a quote that never ends");
         }
-        long separatorBytes = separatorCount * HEAP_BYTES_PER_SEPARATOR;
-        if (separatorBytes > account.getLimitBytes()) {
-            throw new WharfException(
+        resizeReservation(Math.max(reservedBytes, batchBytes * HEAP_BYTES_PER_BYTE));
+    }
+
+    @Override
+    public void reserveObjects(long objectCount) {
+        long maxObjectCount = account.getLimitBytes() / HEAP_BYTES_PER_OBJECT;
+        if (objectCount > maxObjectCount) {
+            throw new LimitException(new WharfException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a row exceeds this node's limit of " + account.getLimitBytes() / HEAP_BYTES_PER_SEPARATOR
-                            + " fields and elements");
+                    "a row exceeds this node's limit of " + maxObjectCount + " fields and elements"));
         }
-        resizeReservation(Math.max(reservedBytes, Math.max(separatorBytes, batchBytes * HEAP_BYTES_PER_BYTE)));
+        try {
+            resizeReservation(Math.max(reservedBytes, objectCount * HEAP_BYTES_PER_OBJECT));
+        } catch (WharfException error) {
+            throw new LimitException(error);
+        }
     }
 
     private void resizeReservation(long sizeBytes) {

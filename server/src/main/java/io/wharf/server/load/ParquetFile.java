@@ -1,5 +1,6 @@
 package io.wharf.server.load;
 
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.format.OutputBuffer;
@@ -101,15 +102,19 @@ final class ParquetFile implements InputFile {
 
     /** DuckDB's errors name no column, so this reads each column alone until one fails. */
     private RuntimeException locateError(WharfException error) {
-        for (int index = 0; index < columns.size(); index++) {
+        for (int index = 0; !isResourceError(error) && index < columns.size(); index++) {
             try {
                 connection.execute(
                         "SELECT bit_xor(hash(" + sourceColumns.get(index).getSql() + "))" + source);
             } catch (WharfException exception) {
-                return createColumnError(columns.get(index), exception);
+                return isResourceError(exception) ? exception : createColumnError(columns.get(index), exception);
             }
         }
         return error;
+    }
+
+    static boolean isResourceError(WharfException error) {
+        return error.getSqlState() == SqlState.OUT_OF_MEMORY || error.getSqlState() == SqlState.DISK_FULL;
     }
 
     /** The libraries that parse a file's metadata report damage with exceptions of any class. */

@@ -147,8 +147,7 @@ public final class ParquetWorker {
 
     /** Every failure but a lack of resources is the file's. The message omits the node's directory. */
     private WharfException convertFailure(Throwable failure) {
-        if (failure instanceof WharfException error
-                && (error.getSqlState() == SqlState.OUT_OF_MEMORY || error.getSqlState() == SqlState.DISK_FULL)) {
+        if (failure instanceof WharfException error && ParquetFile.isResourceError(error)) {
             return error;
         }
         String message = BucketReader.translateOptions(

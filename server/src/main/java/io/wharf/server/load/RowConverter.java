@@ -52,7 +52,7 @@ final class RowConverter implements RowErrors {
     }
 
     /** {@code batch} is the last one of {@code file}, before whose first line there are {@code precedingLineCount} others. */
-    void convertBatch(InputFile file, RowBatch batch, long precedingLineCount, BucketStore.RowConsumer consumer) {
+    void convertBatch(InputFile file, RowBatch batch, long precedingLineCount, ObjectMeter meter, BucketStore.RowConsumer consumer) {
         int rowCount = batch.rowCount();
         Map<ResultColumn, Integer> fileIndexes = new HashMap<>();
         for (ResultColumn column : file.getColumns()) {
@@ -60,6 +60,7 @@ final class RowConverter implements RowErrors {
                 throw new UsageException("the file has the column " + column.name() + " more than once");
             }
         }
+        meter.reserveObjects(countElements(file, batch));
         List<ColumnVector> vectors = new ArrayList<>();
         for (ResultColumn column : task.columns()) {
             Integer fileIndex = fileIndexes.get(column);
@@ -98,6 +99,23 @@ final class RowConverter implements RowErrors {
                             error));
         }
         errors.clear();
+    }
+
+    private static long countElements(InputFile file, RowBatch batch) {
+        long elementCount = 0;
+        List<ResultColumn> columns = file.getColumns();
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            if (ObjectMeter.hasElements(columns.get(columnIndex).type())
+                    && batch.getColumn(columnIndex) instanceof BytesVector texts) {
+                byte[] bytes = texts.getBytes();
+                int[] offsets = texts.getOffsets();
+                for (int rowIndex = 0; rowIndex < texts.size(); rowIndex++) {
+                    elementCount +=
+                            ObjectMeter.countElements(index -> bytes[index], offsets[rowIndex], offsets[rowIndex + 1]);
+                }
+            }
+        }
+        return elementCount;
     }
 
     private ColumnVector parseVector(ColumnVector vector, ResultColumn column) {
