@@ -61,14 +61,16 @@ final class BucketToken {
                 return known;
             }
             String token = known.get();
-            Tokens tokens = updateValue(catalogObjects,
+            Tokens tokens = updateValue(
+                    catalogObjects,
                     CATALOG_KEY,
                     Tokens.class,
                     Tokens.INITIAL,
                     stored -> stored.next().equals(token)
                             ? new Tokens(token, UUID.randomUUID().toString())
                             : stored);
-            var _ = updateValue(bucketObjects,
+            var _ = updateValue(
+                    bucketObjects,
                     BUCKET_KEY,
                     Token.class,
                     Token.INITIAL,
@@ -78,7 +80,8 @@ final class BucketToken {
 
     /** Makes the catalog forget the predecessor of {@code token}, which the bucket has had. */
     void confirmToken(String token) {
-        var _ = updateValue(catalogObjects,
+        var _ = updateValue(
+                catalogObjects,
                 CATALOG_KEY,
                 Tokens.class,
                 Tokens.INITIAL,
@@ -90,7 +93,8 @@ final class BucketToken {
         while (findKnownToken().isEmpty()) {
             Tokens earlierTokens = readCatalogTokens();
             String token = readBucketToken();
-            var _ = updateValue(catalogObjects,
+            var _ = updateValue(
+                    catalogObjects,
                     CATALOG_KEY,
                     Tokens.class,
                     Tokens.INITIAL,

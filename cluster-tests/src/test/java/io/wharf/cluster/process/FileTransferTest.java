@@ -13,7 +13,6 @@ import static org.awaitility.Awaitility.await;
 import com.github.luben.zstd.Zstd;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.data.SqlType;
@@ -197,9 +196,7 @@ class FileTransferTest {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            textBlock = """
+    @CsvSource(delimiter = '|', textBlock = """
             FORMAT csv, HEADER | int[] | {%s1}
             FORMAT csv, HEADER | jsonb | [%s1]
             FORMAT auto        | text[] | {%s1}
@@ -212,7 +209,8 @@ class FileTransferTest {
     }
 
     private static byte[] formatLargeRow(String options, String value, String tags) {
-        String template = options.contains("json") ? "{\"value\":\"%s\",\"tags\":\"%s\"}\n" : "value,tags\n\"%s\",\"%s\"\n";
+        String template =
+                options.contains("json") ? "{\"value\":\"%s\",\"tags\":\"%s\"}\n" : "value,tags\n\"%s\",\"%s\"\n";
         return Zstd.compress(template.formatted(value, tags).getBytes(UTF_8));
     }
 
@@ -220,7 +218,9 @@ class FileTransferTest {
     void parquetPageThatExceedsTheMemoryIsNoDataError() throws Exception {
         Path file = directory.resolve("large-page.parquet");
         Programs.runProgram(
-                        List.of(Programs.getToolProgram("WHARF_PYTHON_BIN", "python"), "-", file.toString()), Map.of(), """
+                        List.of(Programs.getToolProgram("WHARF_PYTHON_BIN", "python"), "-", file.toString()),
+                        Map.of(),
+                        """
                         import sys, pyarrow, pyarrow.parquet
                         values = pyarrow.repeat("x" * 1_000_000, 600)
                         pyarrow.parquet.write_table(pyarrow.table({"value": values}), sys.argv[1], compression="zstd",

@@ -50,7 +50,13 @@ final class CsvFile implements InputFile {
     private long emptyRowCount;
     private long lineNumber;
 
-    CsvFile(InputStream content, TargetTable table, CsvDialect dialect, ZoneId timeZone, RowErrors errors, ObjectMeter meter)
+    CsvFile(
+            InputStream content,
+            TargetTable table,
+            CsvDialect dialect,
+            ZoneId timeZone,
+            RowErrors errors,
+            ObjectMeter meter)
             throws IOException {
         this.timeZone = timeZone;
         this.dialect = dialect;

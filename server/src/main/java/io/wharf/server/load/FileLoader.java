@@ -113,8 +113,10 @@ public final class FileLoader {
                         table,
                         dialect,
                         timeOptions.timeZone(),
-                        RowErrors.THROW, ObjectMeter.UNLIMITED);
-            case CSV -> new CsvFile(input, table, dialect, timeOptions.timeZone(), RowErrors.THROW, ObjectMeter.UNLIMITED);
+                        RowErrors.THROW,
+                        ObjectMeter.UNLIMITED);
+            case CSV ->
+                new CsvFile(input, table, dialect, timeOptions.timeZone(), RowErrors.THROW, ObjectMeter.UNLIMITED);
         };
     }
 

@@ -63,7 +63,13 @@ final class JsonLinesFile implements InputFile {
     private boolean endOfInput;
     private long lineNumber;
 
-    JsonLinesFile(InputStream input, TargetTable table, CsvDialect dialect, ZoneId timeZone, RowErrors errors, ObjectMeter meter) {
+    JsonLinesFile(
+            InputStream input,
+            TargetTable table,
+            CsvDialect dialect,
+            ZoneId timeZone,
+            RowErrors errors,
+            ObjectMeter meter) {
         this.input = input;
         this.table = table;
         this.dialect = dialect;

@@ -52,7 +52,12 @@ final class RowConverter implements RowErrors {
     }
 
     /** {@code batch} is the last one of {@code file}, before whose first line there are {@code precedingLineCount} others. */
-    void convertBatch(InputFile file, RowBatch batch, long precedingLineCount, ObjectMeter meter, BucketStore.RowConsumer consumer) {
+    void convertBatch(
+            InputFile file,
+            RowBatch batch,
+            long precedingLineCount,
+            ObjectMeter meter,
+            BucketStore.RowConsumer consumer) {
         int rowCount = batch.rowCount();
         Map<ResultColumn, Integer> fileIndexes = new HashMap<>();
         for (ResultColumn column : file.getColumns()) {

@@ -172,7 +172,12 @@ class CsvAmbiguityTest {
 
     private static int countRows(String content) throws IOException {
         try (CsvFile file = new CsvFile(
-                new ByteArrayInputStream(content.getBytes(UTF_8)), TABLE, DIALECT, ZoneOffset.UTC, RowErrors.THROW, ObjectMeter.UNLIMITED)) {
+                new ByteArrayInputStream(content.getBytes(UTF_8)),
+                TABLE,
+                DIALECT,
+                ZoneOffset.UTC,
+                RowErrors.THROW,
+                ObjectMeter.UNLIMITED)) {
             return file.readAllBatches().stream()
                     .mapToInt(batch -> batch.rowCount())
                     .sum();

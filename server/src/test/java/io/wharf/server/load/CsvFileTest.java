@@ -138,7 +138,8 @@ class CsvFileTest {
                         TABLE,
                         dialect,
                         ZoneOffset.UTC,
-                        RowErrors.THROW, ObjectMeter.UNLIMITED)
+                        RowErrors.THROW,
+                        ObjectMeter.UNLIMITED)
                 .readAllBatches().stream()
                         .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch::getRow))
                         .toList();

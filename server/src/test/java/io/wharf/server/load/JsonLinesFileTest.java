@@ -48,7 +48,8 @@ class JsonLinesFileTest {
                 new TargetTable("t", COLUMNS, Set.of(), List.of()),
                 new CsvDialect(StandardCharsets.UTF_8, null, null),
                 ZoneOffset.UTC,
-                RowErrors.THROW, ObjectMeter.UNLIMITED);
+                RowErrors.THROW,
+                ObjectMeter.UNLIMITED);
         List<List<Object>> rows = file.readAllBatches().stream()
                 .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch::getRow))
                 .toList();
