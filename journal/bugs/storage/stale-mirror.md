@@ -8,7 +8,7 @@
 
 **Fix.** Each mirrored batch has a number, which also goes to `MIRROR_SEQUENCE` beside the mirror. That file is synced every second. Salvage refuses a mirror that ends below it, so the node counts as empty, and two such nodes wait for the operator.
 
-**Limit.** A loss of only the last second's batches, together with their numbers, is not detected. The node then has an old disk, which is safe unless a second disk is bad too.
+**Limit.** A loss of only the last second's batches, together with their numbers, was not detected. Each batch is now synced.
 
 **Refuted.** An emptied mirror with its marker already made the node an empty one, and nothing was served.
 

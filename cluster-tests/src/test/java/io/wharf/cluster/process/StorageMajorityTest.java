@@ -76,7 +76,6 @@ class StorageMajorityTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = WRITES_RESUME)
     void servesWithOneUnreadableManifestAndOneEmptyDiskAfterAPowerLoss(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
             killAndDamageTwoNodes(cluster);

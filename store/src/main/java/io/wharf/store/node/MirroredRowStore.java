@@ -1,8 +1,11 @@
 package io.wharf.store.node;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.wharf.common.ThreadScheduling;
 import io.wharf.store.replica.CorruptRecordException;
 import io.wharf.store.replica.RowStore;
 import java.io.IOException;
@@ -11,40 +14,49 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Writes every row except the content to a second database, the mirror, so that the node still knows its votes after damage to
- * any file of its records. The mirror is synced only periodically. Until it is closed, it is complete only while the kernel that
- * buffers its writes runs. An empty marker file states which of the two holds. A failed file system loses unsynced writes
- * without a reboot, so a file beside the mirror, which is synced periodically, also holds the number of its last batch.
+ * any file of its records. Both databases sync a batch at the same time, and no row is acknowledged or read before both have. An
+ * empty marker file states that the mirror is complete: for good, or while the kernel with that boot id runs, which is all that
+ * the unsynced mirror of an earlier release offers. A file beside the mirror holds the number of its last batch, and so reveals
+ * lost writes.
  */
 final class MirroredRowStore implements RowStore, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(MirroredRowStore.class);
     private static final String DIRECTORY_NAME = "records.mirror";
     private static final String CLOSED_MARKER_NAME = "CLOSED";
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
     private static final String SEQUENCE_FILE_NAME = "MIRROR_SEQUENCE";
     private static final ByteString SEQUENCE_ROW_KEY = ByteString.copyFromUtf8("Q");
-    private static final int COPY_BATCH_ROW_COUNT = 1024;
+    private static final int COPY_BATCH_ROW_COUNT = 16_384;
 
-    private final RowStore records;
+    /** The mirror's write of the batch that follows {@code previousRecordsSequenceNumber} in the records. */
+    private record MirrorWrite(long previousRecordsSequenceNumber, CompletableFuture<Void> completion) {}
+
+    private final RocksRowStore records;
     private final Path mirrorPath;
     private final RocksRowStore mirror;
     private final SequenceFile sequenceFile;
+    private final ExecutorService mirrorWriter =
+            Executors.newSingleThreadExecutor(ThreadScheduling.LOW_LATENCY.wrapFactory(
+                    Thread.ofPlatform().daemon().name("store-mirror").factory()));
+    private volatile MirrorWrite lastWrite = new MirrorWrite(0, CompletableFuture.completedFuture(null));
 
     /** Rises with each batch, and continues after a restart. */
     private long sequenceNumber;
 
-    private boolean isClosed;
-
     /** Replaces the mirror by a copy of {@code records}, which the caller has verified and later closes. */
-    MirroredRowStore(NodeDirectory directory, RowStore records) throws IOException {
+    MirroredRowStore(NodeDirectory directory, RocksRowStore records) throws IOException {
         this.records = records;
         mirrorPath = directory.openSubdirectory(DIRECTORY_NAME);
         Path bootMarker = mirrorPath.resolve(readBootMarkerName());
@@ -53,7 +65,7 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
         NodeDirectory.deleteTree(mirrorPath);
         sequenceFile = openSequenceFile(mirrorPath);
         try {
-            mirror = RocksRowStore.openUnsyncedRows(directory, directory.openSubdirectory(DIRECTORY_NAME));
+            mirror = new RocksRowStore(directory, directory.openSubdirectory(DIRECTORY_NAME));
         } catch (IOException | RuntimeException e) {
             sequenceFile.close();
             throw e;
@@ -63,6 +75,8 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
             copyRows();
             syncSequenceFile();
             Files.createFile(bootMarker);
+            Files.createFile(mirrorPath.resolve(CLOSED_MARKER_NAME));
+            NodeDirectory.syncPath(mirrorPath);
         } catch (IOException | RuntimeException e) {
             mirror.close();
             sequenceFile.close();
@@ -99,9 +113,9 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
         return RocksRowStore.openIncompleteRows(directory, directory.openSubdirectory(DIRECTORY_NAME));
     }
 
-    /** Bounds what the mirror loses in a crash of the machine. */
+    /** Makes corruption of the mirror's log detectable after a power loss too. */
     void syncMirror() throws IOException {
-        mirror.syncLog();
+        mirror.syncSequenceFile();
     }
 
     private static SequenceFile openSequenceFile(Path mirrorPath) throws IOException {
@@ -151,21 +165,47 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
         writeMirror(batch);
     }
 
-    /** The mirror comes first, so that it holds every row that a reader may have seen. */
     @Override
     public void writeRows(Map<ByteString, Optional<ByteString>> changes) {
-        writeMirror(Maps.filterKeys(changes, key -> key.byteAt(0) != CONTENT_ROW_KIND));
+        // The caller reuses the map.
+        Map<ByteString, Optional<ByteString>> metadata =
+                Map.copyOf(Maps.filterKeys(changes, key -> key.byteAt(0) != CONTENT_ROW_KIND));
+        MirrorWrite write = new MirrorWrite(
+                records.getSequenceNumber(), CompletableFuture.runAsync(() -> writeMirror(metadata), mirrorWriter));
+        lastWrite = write;
         records.writeRows(changes);
+        awaitWrite(write);
     }
 
     @Override
     public @Nullable ByteString getRow(ByteString key) {
-        return records.getRow(key);
+        ByteString row = records.getRow(key);
+        awaitVisibleRows();
+        return row;
     }
 
     @Override
     public void scanRows(ByteString prefix, ByteString firstKey, BiPredicate<ByteString, ByteString> visitor) {
         records.scanRows(prefix, firstKey, visitor);
+        awaitVisibleRows();
+    }
+
+    /** Waits only if the records have finished a batch before the mirror. */
+    private void awaitVisibleRows() {
+        MirrorWrite write = lastWrite;
+        if (write.completion().state() != Future.State.SUCCESS
+                && records.getSequenceNumber() > write.previousRecordsSequenceNumber()) {
+            awaitWrite(write);
+        }
+    }
+
+    private static void awaitWrite(MirrorWrite write) {
+        try {
+            write.completion().join();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw e;
+        }
     }
 
     @Override
@@ -196,17 +236,9 @@ final class MirroredRowStore implements RowStore, AutoCloseable {
     /** No write may run or follow. */
     @Override
     public void close() {
-        if (isClosed) {
-            return;
-        }
-        isClosed = true;
-        try (mirror;
-                sequenceFile) {
-            mirror.syncLog();
-            Files.createFile(mirrorPath.resolve(CLOSED_MARKER_NAME));
-            NodeDirectory.syncPath(mirrorPath);
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("cannot sync {}, which is therefore unusable after the machine restarts", mirrorPath, e);
-        }
+        mirrorWriter.shutdown();
+        Uninterruptibles.awaitTerminationUninterruptibly(mirrorWriter);
+        mirror.close();
+        sequenceFile.close();
     }
 }

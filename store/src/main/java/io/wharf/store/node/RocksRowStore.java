@@ -155,18 +155,14 @@ final class RocksRowStore implements RowStore, AutoCloseable {
         new RocksRowStore(directory, path, Mode.EMPTY).close();
     }
 
-    /** Opens rows whose writes survive the end of the process, but are durable only after {@link #syncLog}. */
+    /** Opens rows whose writes survive the end of the process, but not that of the machine. */
     static RocksRowStore openUnsyncedRows(NodeDirectory directory, Path path) throws IOException {
         return new RocksRowStore(directory, path, Mode.UNSYNCED);
     }
 
-    void syncLog() throws IOException {
-        try {
-            database.syncWal();
-        } catch (RocksDBException e) {
-            throw convertException(e);
-        }
-        syncSequenceFile();
+    /** Returns a number that rises when a write becomes visible. */
+    long getSequenceNumber() {
+        return database.getLatestSequenceNumber();
     }
 
     private void verifyRecovery(long syncedSequenceNumber) {

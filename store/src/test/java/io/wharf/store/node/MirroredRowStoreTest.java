@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,6 +55,44 @@ class MirroredRowStoreTest {
     }
 
     @Test
+    void opensMirrorOfARunningNodeAfterAReboot(@TempDir Path copyParent) throws IOException {
+        Path copyPath = copyParent.resolve("mirror");
+        try (RocksRowStore records = new RocksRowStore(directory);
+                MirroredRowStore _ = new MirroredRowStore(directory, records)) {
+            copyOpenMirror(copyPath);
+        }
+        NodeDirectory.deleteTree(mirrorPath);
+        StorageClusterFixture.copyTree(copyPath, mirrorPath);
+        changeBootId();
+
+        assertMirrorHoldsMetadata();
+    }
+
+    @Test
+    void returnsNoRowBeforeTheMirrorHasSyncedIt() throws IOException {
+        try (RocksRowStore records = new RocksRowStore(directory);
+                MirroredRowStore rows = new MirroredRowStore(directory, records);
+                SequenceFile mirrorSequence = new SequenceFile(mirrorPath.resolveSibling("MIRROR_SEQUENCE"))) {
+            long firstNumber = mirrorSequence.readSequenceNumber();
+            CompletableFuture<Void> writes = CompletableFuture.runAsync(() -> LongStream.rangeClosed(1, 300)
+                    .forEach(index -> rows.writeRows(Map.of(
+                            WRITTEN_KEY, Optional.of(ByteString.copyFromUtf8(Long.toString(firstNumber + index)))))));
+            long earlyReadCount = 0;
+            while (!writes.isDone()) {
+                ByteString row = rows.getRow(WRITTEN_KEY);
+                // A read that overlaps a write of the file returns 0.
+                long syncedNumber = mirrorSequence.readSequenceNumber();
+                if (!row.equals(ROW) && syncedNumber != 0 && Long.parseLong(row.toStringUtf8()) > syncedNumber) {
+                    earlyReadCount++;
+                }
+            }
+            writes.join();
+            assertThat(earlyReadCount).isZero();
+        }
+    }
+
+    /** An earlier release created the marker {@code CLOSED} only at its shutdown. */
+    @Test
     void opensUnclosedMirrorOnlyBeforeAReboot() throws IOException {
         Files.delete(mirrorPath.resolve("CLOSED"));
         assertMirrorHoldsMetadata();
@@ -75,13 +115,7 @@ class MirroredRowStoreTest {
         try (RocksRowStore records = new RocksRowStore(directory);
                 MirroredRowStore rows = new MirroredRowStore(directory, records)) {
             if (!isFromEarlierRun) {
-                // RocksDB deletes its first log in the background.
-                await().ignoreException(NoSuchFileException.class)
-                        .atMost(Duration.ofMinutes(1))
-                        .untilAsserted(() -> {
-                            NodeDirectory.deleteTree(copyPath);
-                            StorageClusterFixture.copyTree(mirrorPath, copyPath);
-                        });
+                copyOpenMirror(copyPath);
             }
             rows.writeRows(Map.of(WRITTEN_KEY, Optional.empty()));
         }
@@ -98,6 +132,16 @@ class MirroredRowStoreTest {
         Files.createFile(Files.createDirectory(mirrorPath).resolve("CLOSED"));
 
         assertMirrorIsRefused();
+    }
+
+    private void copyOpenMirror(Path copyPath) {
+        // RocksDB deletes its first log in the background.
+        await().ignoreException(NoSuchFileException.class)
+                .atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> {
+                    NodeDirectory.deleteTree(copyPath);
+                    StorageClusterFixture.copyTree(mirrorPath, copyPath);
+                });
     }
 
     private void assertMirrorIsRefused() {
