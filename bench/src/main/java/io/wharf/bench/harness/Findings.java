@@ -4,9 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the checks of a run have found: wrong answers, and requests that failed. Thread-safe. */
 public final class Findings {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Findings.class);
     private static final int MAX_EXAMPLE_COUNT = 30;
     private static final int MAX_EXAMPLE_LENGTH = 600;
 
@@ -20,6 +23,7 @@ public final class Findings {
         checkedCount.increment();
         if (problem != null) {
             wrongCount.increment();
+            LOGGER.warn("wrong answer of {}: {}", source, problem);
             addExample("wrong answer: " + source, problem);
         }
     }

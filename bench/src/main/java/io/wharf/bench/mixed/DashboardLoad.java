@@ -160,7 +160,8 @@ public final class DashboardLoad {
         return () -> checks.addCheck(
                 shape,
                 observation,
-                () -> checkAnswer(shape, query, answer, observation, sendMicros, responseMicros),
+                readsVersions ->
+                        checkAnswer(shape, query, answer, observation, sendMicros, responseMicros, readsVersions),
                 answerVerdict -> {
                     Verdict verdict =
                             counterVerdict == null ? answerVerdict : answerVerdict.combineWith(counterVerdict);
@@ -172,7 +173,8 @@ public final class DashboardLoad {
                                     shape.name(),
                                     verdict.problem() == null
                                             ? null
-                                            : verdict.problem() + "; parameters " + query.parameters() + "; " + answer);
+                                            : verdict.problem() + "; parameters " + query.parameters() + "; "
+                                                    + observation + "; " + answer);
                 });
     }
 
@@ -183,7 +185,8 @@ public final class DashboardLoad {
             Answer answer,
             Observation observation,
             long sendMicros,
-            long responseMicros) {
+            long responseMicros,
+            boolean readsVersions) {
         long maxNow = responseMicros + MAX_CLOCK_SKEW_MICROS;
         long now = maxNow;
         if (query.returnsNow() && !answer.rows().isEmpty()) {
@@ -193,6 +196,6 @@ public final class DashboardLoad {
                         "now() is " + (now - sendMicros) / 1000 + " ms after the client's send time");
             }
         }
-        return checker.checkAnswer(shape, query.selectRows().apply(now), answer, observation);
+        return checker.checkAnswer(shape, query.selectRows().apply(now), answer, observation, readsVersions);
     }
 }

@@ -10,6 +10,7 @@ import io.wharf.bench.harness.ServerCpu;
 import io.wharf.bench.model.HotKeys;
 import io.wharf.bench.model.Reconciliation;
 import io.wharf.bench.model.TableModel;
+import io.wharf.bench.model.WharfVersionReader;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,6 +115,7 @@ public final class ReferenceLoad implements AutoCloseable {
         this.database = database;
         this.options = options;
         this.model = model;
+        model.setVersionReader(new WharfVersionReader(run.target(), database, model.getDataset()));
         this.hotKeys = new HotKeys(model.getDataset(), mergedHotKeyCount);
         run.report().addValue("load_multiple", options.multiple);
         run.report().addValue("dashboard_connections", options.connectionCount);

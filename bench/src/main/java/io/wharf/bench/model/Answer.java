@@ -68,6 +68,6 @@ public record Answer(List<long[]> rows) {
     @Override
     public String toString() {
         return rows.size() + " coded rows "
-                + rows.stream().limit(5).map(Arrays::toString).toList();
+                + rows.stream().map(Arrays::toString).toList();
     }
 }

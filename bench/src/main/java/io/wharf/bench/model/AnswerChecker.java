@@ -27,6 +27,12 @@ public final class AnswerChecker {
     }
 
     public Verdict checkAnswer(Shape shape, Selection selection, Answer answer, Observation observation) {
+        return checkAnswer(shape, selection, answer, observation, false);
+    }
+
+    /** With {@code readsVersions}, a search among too many concurrent commits reads their order from the server. */
+    public Verdict checkAnswer(
+            Shape shape, Selection selection, Answer answer, Observation observation, boolean readsVersions) {
         String problem = shape.findStructuralProblem(answer);
         if (problem != null) {
             return Verdict.createWrong(problem);
@@ -39,7 +45,9 @@ public final class AnswerChecker {
                     selection,
                     answer,
                     new Observation(observation.sendTime(), observation.responseTime(), limit),
-                    attempt.mode());
+                    readsVersions && attempt.mode() == SnapshotSearch.Mode.EXHAUSTIVE
+                            ? SnapshotSearch.Mode.EXACT
+                            : attempt.mode());
             if (verdict.problem() == null || index == ATTEMPTS.size() - 1) {
                 return verdict;
             }

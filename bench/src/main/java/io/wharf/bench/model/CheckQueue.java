@@ -8,17 +8,23 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Runs the checks of answers in background batches, so that they occupy no connection. A check waits until the commits that
  * were in flight at its response have ended, because their order of acknowledgement guides the search. Thread-safe.
  */
 public final class CheckQueue implements AutoCloseable {
+    /** The check of one answer. */
+    @FunctionalInterface
+    public interface Check {
+        Verdict computeVerdict(boolean readsVersions);
+    }
+
     private record PendingCheck(String shapeName, long responseTime, Runnable check) {}
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -27,9 +33,13 @@ public final class CheckQueue implements AutoCloseable {
     /** A check that has not started after this time is a failure. This bounds the queue's memory. */
     private static final Duration MAX_DELAY = Duration.ofSeconds(60);
 
+    /** Less than the period for which the model's indexes retain rows. */
+    private static final Duration MAX_DEFERRAL = Duration.ofMinutes(3);
+
     private final TableModel model;
     private final Findings findings;
     private final Queue<PendingCheck> pendingChecks = new ConcurrentLinkedQueue<>();
+    private final Queue<PendingCheck> deferredChecks = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> worker;
     private volatile boolean closed;
 
@@ -40,16 +50,29 @@ public final class CheckQueue implements AutoCloseable {
         this.worker = Tasks.startConcurrently(List.of(this), CheckQueue::runBatches);
     }
 
-    /** A check that fails runs once more, after those of later answers, which reveal more of the order of commits. */
-    public void addCheck(Shape shape, Observation observation, Supplier<Verdict> check, Consumer<Verdict> reporter) {
-        pendingChecks.add(new PendingCheck(shape.name(), observation.responseTime(), () -> {
-            Verdict verdict = check.get();
-            if (verdict.problem() == null) {
-                reporter.accept(verdict);
-            } else {
-                pendingChecks.add(new PendingCheck(shape.name(), Clock.getNanos(), () -> reporter.accept(check.get())));
-            }
-        }));
+    /**
+     * A check that fails runs once more, after those of later answers, which reveal more of the order of commits. If it fails again,
+     * it runs a last time with the server's past versions. That loads the server, so it waits for {@link #close} if it can.
+     */
+    public void addCheck(Shape shape, Observation observation, Check check, Consumer<Verdict> reporter) {
+        Runnable deferCheck = () -> {
+            Optional.ofNullable(model.getCommitOrder()).ifPresent(CommitOrder::retainVersions);
+            deferredChecks.add(new PendingCheck(
+                    shape.name(), observation.responseTime(), () -> reporter.accept(check.computeVerdict(true))));
+        };
+        Runnable repeatCheck = () -> pendingChecks.add(
+                new PendingCheck(shape.name(), Clock.getNanos(), () -> reportIfRight(check, reporter, deferCheck)));
+        pendingChecks.add(new PendingCheck(
+                shape.name(), observation.responseTime(), () -> reportIfRight(check, reporter, repeatCheck)));
+    }
+
+    private static void reportIfRight(Check check, Consumer<Verdict> reporter, Runnable onRejection) {
+        Verdict verdict = check.computeVerdict(false);
+        if (verdict.problem() == null) {
+            reporter.accept(verdict);
+        } else {
+            onRejection.run();
+        }
     }
 
     /** Waits for all the checks. */
@@ -83,6 +106,14 @@ public final class CheckQueue implements AutoCloseable {
             }
             model.updateIndexes();
             List.copyOf(checksByShape.values()).parallelStream().forEach(checks -> checks.forEach(this::runCheck));
+            runDeferredChecks(Clock.getNanos() - MAX_DEFERRAL.toNanos());
+        }
+        runDeferredChecks(Clock.NEVER);
+    }
+
+    private void runDeferredChecks(long maxResponseTime) {
+        while (!deferredChecks.isEmpty() && deferredChecks.element().responseTime() <= maxResponseTime) {
+            deferredChecks.remove().check().run();
         }
     }
 

@@ -86,7 +86,7 @@ class Contributions implements Selection.Visitor {
     }
 
     final SnapshotSearch.Result findSnapshot(Answer answer, Observation observation, SnapshotSearch.Mode mode) {
-        SnapshotSearch search = new SnapshotSearch(observation);
+        SnapshotSearch search = new SnapshotSearch(observation, model.getCommitOrder());
         search.addContribution(null, certainSum);
         search.addContribution(model.getMergeCommit(), mergeSum);
         batchSums.forEach((commit, sum) -> search.addContribution(commit, sum[0]));

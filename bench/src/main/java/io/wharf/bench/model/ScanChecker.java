@@ -65,7 +65,7 @@ public final class ScanChecker {
         }
         coverRows(model.getReservedEnd());
         return contributions
-                .findSnapshot(answer, observation, SnapshotSearch.Mode.EXHAUSTIVE)
+                .findSnapshot(answer, observation, SnapshotSearch.Mode.EXACT)
                 .verdict();
     }
 

@@ -2,6 +2,7 @@ package io.wharf.bench.model;
 
 import com.google.common.base.Suppliers;
 import io.wharf.bench.harness.Clock;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -22,7 +23,9 @@ final class SnapshotSearch {
         /** The sets that differ little from a prefix of the order of acknowledgement. */
         QUICK,
         /** Every possible set, as far as at most {@link SubsetSums#MAX_VALUE_COUNT} commits were in flight together. */
-        EXHAUSTIVE
+        EXHAUSTIVE,
+        /** Like {@link #EXHAUSTIVE}, but it reads the order of more concurrent commits from the server, which is slow. */
+        EXACT
     }
 
     /**
@@ -36,6 +39,7 @@ final class SnapshotSearch {
     private static final Comparator<Candidate> VISIBILITY_ORDER =
             Comparator.comparingLong(Candidate::firstSeenTime).thenComparing(ACKNOWLEDGEMENT_ORDER);
 
+    private static final String NO_SNAPSHOT = "no snapshot that is recent enough has this answer";
     private static final int FIRST_SEARCH_DEPTH = 128;
     private static final int SEARCH_DEPTH_FACTOR = 8;
 
@@ -43,18 +47,19 @@ final class SnapshotSearch {
     private static final List<Neighborhood> WIDE_NEIGHBORHOODS = List.of(
             new Neighborhood(8, 256), new Neighborhood(16, 128), new Neighborhood(SubsetSums.MAX_VALUE_COUNT, 0));
 
-    private record Candidate(
-            Commit commit, long sendTime, long acknowledgementTime, long firstSeenTime, long contribution) {}
+    record Candidate(Commit commit, long sendTime, long acknowledgementTime, long firstSeenTime, long contribution) {}
 
     /** @param visible tells which commits the answer is known to include */
     record Result(Verdict verdict, Predicate<Commit> visible) {}
 
     private final Observation observation;
     private final List<Candidate> candidates = new ArrayList<>();
+    private final @Nullable CommitOrder commitOrder;
     private long certainSum;
 
-    SnapshotSearch(Observation observation) {
+    SnapshotSearch(Observation observation, @Nullable CommitOrder commitOrder) {
         this.observation = observation;
+        this.commitOrder = commitOrder;
     }
 
     /** Adds what {@code commit} adds to the fingerprint; null stands for the rows that were loaded before the run. */
@@ -96,7 +101,7 @@ final class SnapshotSearch {
                 missing = searchWideNeighborhoods(excess);
             }
         }
-        return missing == null ? searchAllSets(excess) : createResult(missing);
+        return missing == null ? searchAllSets(excess, mode) : createResult(missing);
     }
 
     private @Nullable List<Candidate> searchNearPrefixes(int depth, long excess) {
@@ -177,7 +182,8 @@ final class SnapshotSearch {
                 .allMatch(candidate -> candidate.sendTime() <= firstAcknowledgementTime || missing.contains(candidate));
     }
 
-    private Result searchAllSets(long excess) {
+    private Result searchAllSets(long totalExcess, Mode mode) {
+        long excess = totalExcess;
         candidates.sort(Comparator.comparingLong(Candidate::sendTime));
         int maxConcurrentCount = 0;
         // Each iteration assumes that the candidate before visibleEnd is the last-sent commit of the snapshot.
@@ -193,11 +199,21 @@ final class SnapshotSearch {
             }
             excess -= candidates.get(visibleEnd - 1).contribution();
         }
-        return createFailure(
-                maxConcurrentCount > SubsetSums.MAX_VALUE_COUNT
-                        ? "no snapshot was found, but the search is incomplete, because " + maxConcurrentCount
-                                + " commits have no known order"
-                        : "no snapshot that is recent enough has this answer");
+        if (maxConcurrentCount <= SubsetSums.MAX_VALUE_COUNT) {
+            return createFailure(NO_SNAPSHOT);
+        }
+        String problem = "no snapshot was found, but the search is incomplete, because " + maxConcurrentCount
+                + " commits have no known order";
+        if (mode != Mode.EXACT || commitOrder == null) {
+            return createFailure(problem);
+        }
+        try {
+            List<Candidate> missing =
+                    commitOrder.findMissing(candidates, totalExcess, observation, set -> isPossible(Set.copyOf(set)));
+            return missing == null ? createFailure(NO_SNAPSHOT) : createResult(missing);
+        } catch (SQLException exception) {
+            return createFailure(problem + ", and " + exception.getMessage());
+        }
     }
 
     private static Result createFailure(String problem) {
@@ -236,14 +252,14 @@ final class SnapshotSearch {
                 commit -> isCertain(commit) || visible.get().contains(commit));
     }
 
-    private static SubsetSums computeSubsetSums(List<Candidate> items) {
+    static SubsetSums computeSubsetSums(List<Candidate> items) {
         long[] contributions = new long[items.size()];
         Arrays.setAll(contributions, index -> items.get(index).contribution());
         return new SubsetSums(contributions);
     }
 
     /** Returns {@code suffix}, followed by the members of {@code window} whose bits are set in {@code mask}. */
-    private static List<Candidate> listMissing(List<Candidate> suffix, List<Candidate> window, int mask) {
+    static List<Candidate> listMissing(List<Candidate> suffix, List<Candidate> window, int mask) {
         List<Candidate> missing = new ArrayList<>(suffix);
         for (int bits = mask; bits != 0; bits &= bits - 1) {
             missing.add(window.get(Integer.numberOfTrailingZeros(bits)));

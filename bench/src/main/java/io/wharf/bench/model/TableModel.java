@@ -7,6 +7,7 @@ import io.wharf.bench.shipments.Shipment;
 import io.wharf.bench.shipments.WallClock;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -50,6 +51,7 @@ public final class TableModel {
 
     private volatile Commit[] batchCommits = new Commit[1024];
     private volatile int batchCount;
+    private volatile @Nullable CommitOrder commitOrder;
     private int indexedEnd;
 
     public TableModel(Dataset dataset) {
@@ -66,6 +68,26 @@ public final class TableModel {
 
     public Commit getMergeCommit() {
         return mergeCommit;
+    }
+
+    /** Lets the checks read the order of concurrent commits from {@code reader}. */
+    public void setVersionReader(VersionReader reader) {
+        commitOrder = new CommitOrder(this, reader);
+    }
+
+    @Nullable
+    CommitOrder getCommitOrder() {
+        return commitOrder;
+    }
+
+    /** Returns each commit by the position of a row that it inserts. */
+    Map<Integer, Commit> listCommitsByPosition() {
+        Map<Integer, Commit> commits = new HashMap<>();
+        for (int index = batchCount - 1; index >= 0; index--) {
+            commits.put(dataset.getHistoryEnd() + index * BATCH_ROW_COUNT, batchCommits[index]);
+        }
+        dataset.findLatePosition(Dataset.Merge.MAIN).ifPresent(position -> commits.put(position, mergeCommit));
+        return commits;
     }
 
     /** Reserves the next positions for an ingest commit. */

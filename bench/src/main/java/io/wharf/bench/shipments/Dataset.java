@@ -5,6 +5,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +176,13 @@ public final class Dataset {
         return offset == Merge.MAIN.offset
                 ? Merge.MAIN
                 : hasTrialMerge && offset == Merge.TRIAL.offset ? Merge.TRIAL : null;
+    }
+
+    /** Returns the position of a row that {@code merge} inserts, if there is one. */
+    public OptionalInt findLatePosition(Merge merge) {
+        return mergeRowCount < LATE_ROW_PERIOD
+                ? OptionalInt.empty()
+                : OptionalInt.of(getSourcePosition(merge, mergeRowCount - LATE_ROW_PERIOD));
     }
 
     /** Returns whether a MERGE inserts the row. */

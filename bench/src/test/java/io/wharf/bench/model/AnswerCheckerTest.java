@@ -159,7 +159,7 @@ class AnswerCheckerTest {
     }
 
     private static Verdict searchPrefix(List<Commit> serialOrder, int visibleCount, IntPredicate contributes) {
-        SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001 + visibleCount, SECOND));
+        SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001 + visibleCount, SECOND), null);
         long fingerprint = 0;
         for (int index = 0; index < serialOrder.size(); index++) {
             long contribution = contributes.test(index) ? Hashing.combineHash(1, index) : 0;
@@ -171,7 +171,7 @@ class AnswerCheckerTest {
 
     /** Commits 0 to 139 are concurrent and are acknowledged in that order. Commit 140 is sent after all of them. */
     private static Verdict searchConcurrentCommits(IntPredicate visible) {
-        SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001, SECOND));
+        SnapshotSearch search = new SnapshotSearch(new Observation(1000, 1001, SECOND), null);
         long fingerprint = 0;
         for (int index = 0; index <= 140; index++) {
             Commit commit = new Commit();
