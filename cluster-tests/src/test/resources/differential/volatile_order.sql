@@ -27,3 +27,13 @@ INSERT INTO issued SELECT o.id, t.number FROM outer_rows o, issue_ticket(o.id) t
 SELECT count(*), count(DISTINCT t.number) FROM outer_rows o, LATERAL (SELECT nextval('tickets') AS number, (SELECT p.kind FROM outer_rows p WHERE p.id = o.id)) t;
 SELECT count(*), count(DISTINCT t.u) FROM outer_rows o LEFT JOIN LATERAL (SELECT o.id, gen_random_uuid() AS u, EXISTS (SELECT FROM outer_rows p WHERE p.kind = o.id)) t ON true;
 SELECT count(*), count(DISTINCT t.u), sum(t.total) FROM outer_rows o, LATERAL (SELECT gen_random_uuid() AS u, (SELECT sum(p.id) FROM outer_rows p WHERE p.kind = o.kind) AS total) t;
+-- A correlated common table, and a dependent item below a correlated filter, run for each outer row too.
+SELECT count(*), count(DISTINCT t.number) FROM outer_rows o, LATERAL (WITH x AS (SELECT o.id, nextval('tickets') AS number) SELECT number FROM x) t;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o, LATERAL (WITH x AS (SELECT o.kind, gen_random_uuid() AS u) SELECT kind, u FROM x) t;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o, LATERAL (WITH x AS MATERIALIZED (SELECT o.id), y AS (SELECT gen_random_uuid() AS u FROM x) SELECT u FROM y) t;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o, LATERAL (WITH x AS (SELECT gen_random_uuid() AS u) SELECT o.id, u FROM x) t;
+SELECT count(*), count(DISTINCT t.number) FROM outer_rows o, LATERAL (SELECT number FROM (SELECT o.id, nextval('tickets') AS number) x WHERE o.kind > 0) t;
+SELECT count(*), count(DISTINCT t.total) FROM outer_rows o, LATERAL (SELECT sum(random()) AS total FROM source HAVING count(*) > o.kind) t;
+CREATE TABLE stops AS SELECT i AS id, i % 2 + 1 AS kind FROM generate_series(1, 6) i;
+SELECT count(*), count(DISTINCT t.number) FROM outer_rows o, LATERAL (SELECT x.number FROM stops s, issue_ticket(s.id) x WHERE s.kind = o.kind OFFSET 0) t;
+SELECT count(*), count(DISTINCT t.u) FROM outer_rows o, LATERAL (SELECT x.u FROM stops s, LATERAL (SELECT s.id, gen_random_uuid() AS u) x WHERE s.kind = o.kind OFFSET 0) t;

@@ -6,9 +6,11 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -32,14 +34,61 @@ final class VolatileCorrelation {
     /** An uncorrelated common table, sample or nested subquery still runs once. */
     private static Plan correlateNodes(Plan plan, Set<Symbol> outerSymbols) {
         if (plan instanceof Plan.With with) {
-            return new Plan.With(with.tables(), correlateNodes(with.input(), outerSymbols));
+            return new Plan.With(
+                    correlateTables(with.tables(), outerSymbols), correlateNodes(with.input(), outerSymbols));
         }
-        // A correlated filter is never pruned, so an uncorrelated input of it may run once.
         boolean isCorrelatedFilter =
                 plan instanceof Plan.Filter && !Collections.disjoint(Plans.getReferencedSymbols(plan), outerSymbols);
         return Plans.mapExpressions(
-                isCorrelatedFilter ? plan : Plans.mapInputs(plan, input -> correlateNodes(input, outerSymbols)),
+                Plans.mapInputs(
+                        plan,
+                        input -> isCorrelatedFilter
+                                ? correlateFilterInput(input, outerSymbols)
+                                : correlateNodes(input, outerSymbols)),
                 value -> correlateOperands(value, outerSymbols));
+    }
+
+    private static List<Plan.CommonTable> correlateTables(List<Plan.CommonTable> tables, Set<Symbol> outerSymbols) {
+        List<Plan.CommonTable> results = new ArrayList<>();
+        Set<Integer> correlatedIds = new HashSet<>();
+        for (Plan.CommonTable table : tables) {
+            if (isCorrelated(table.query(), outerSymbols)
+                    || Plans.containsNode(
+                            table.query(),
+                            node -> node instanceof Plan.CommonTableScan scan && correlatedIds.contains(scan.id()))) {
+                correlatedIds.add(table.id());
+                results.add(new Plan.CommonTable(
+                        table.id(), correlateNodes(table.query(), outerSymbols), table.recursive()));
+            } else {
+                results.add(table);
+            }
+        }
+        return results;
+    }
+
+    /**
+     * A correlated filter is never pruned, and joins the outer row to the FROM items below it. An item that depends on no other
+     * therefore runs once, as in a join. The aggregates below HAVING are no such item.
+     */
+    private static Plan correlateFilterInput(Plan plan, Set<Symbol> outerSymbols) {
+        if (plan instanceof Plan.Join join) {
+            return new Plan.Join(
+                    join.kind(),
+                    correlateFilterInput(join.left(), outerSymbols),
+                    Plans.getFreeSymbols(join.right()).isEmpty()
+                            ? correlateFilterInput(join.right(), outerSymbols)
+                            : correlateNodes(join.right(), outerSymbols),
+                    correlateOperands(join.condition(), outerSymbols),
+                    join.lateral(),
+                    join.ordered());
+        }
+        return plan instanceof Plan.Aggregate || isCorrelated(plan, outerSymbols)
+                ? correlateNodes(plan, outerSymbols)
+                : plan;
+    }
+
+    private static boolean isCorrelated(Plan plan, Set<Symbol> outerSymbols) {
+        return !Collections.disjoint(Plans.getFreeSymbols(plan), outerSymbols);
     }
 
     private static Expression correlateOperands(Expression value, Set<Symbol> outerSymbols) {
