@@ -12,6 +12,8 @@ import java.util.stream.Collectors;
 
 /** Reads past versions in the science group, whose node rebuilds them from the log, without the dashboards' caches. */
 public record WharfVersionReader(Target target, String database, Dataset dataset) implements VersionReader {
+    private static final String UNDEFINED_TABLE = "42P01";
+
     @Override
     public void retainVersions() throws SQLException {
         try (Client client = createClient()) {
@@ -35,8 +37,17 @@ public record WharfVersionReader(Target target, String database, Dataset dataset
         String keys = positions.stream()
                 .map(position -> dataset.getKey(position).toString())
                 .collect(Collectors.joining(",", "{", "}"));
-        Set<Long> shipmentIds =
-                runQuery(sql, List.of(keys)).rows().stream().map(row -> row[0]).collect(Collectors.toSet());
+        Answer answer;
+        try {
+            answer = runQuery(sql, List.of(keys));
+        } catch (SQLException exception) {
+            // The oldest versions precede the table.
+            if (!UNDEFINED_TABLE.equals(exception.getSQLState())) {
+                throw exception;
+            }
+            return Set.of();
+        }
+        Set<Long> shipmentIds = answer.rows().stream().map(row -> row[0]).collect(Collectors.toSet());
         return positions.stream()
                 .filter(position -> shipmentIds.contains(dataset.getShipmentId(position)))
                 .collect(Collectors.toSet());
