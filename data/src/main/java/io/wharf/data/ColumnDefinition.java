@@ -101,6 +101,11 @@ public record ColumnDefinition(
                 generation);
     }
 
+    /** Returns whether the definition keeps, for the rows from before the column was added, a value that is no longer its default. */
+    public boolean hasFormerDefault() {
+        return missingValueText != null && (defaultSql == null || !defaultSql.contains(missingValueText));
+    }
+
     /** Returns the name of the NOT NULL constraint, given that this is a column of {@code tableName}. */
     public String getNotNullName(String tableName) {
         return notNullName == null ? tableName + "_" + name + "_not_null" : notNullName;

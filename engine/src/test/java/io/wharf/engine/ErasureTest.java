@@ -9,6 +9,7 @@ import io.wharf.common.WharfException;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,6 +85,43 @@ class ErasureTest extends EngineTestBase {
     }
 
     @Test
+    void restoreSharesNoIndexRunWithTheKeysOfAnErasedFile() {
+        local.execute("CREATE INDEX by_note ON people (note)");
+        local.execute("VACUUM FULL people");
+        local.execute("INSERT INTO people VALUES (30001, 30001, 0, 'erased')");
+        local.execute("VACUUM FULL people");
+        local.execute("DELETE FROM people WHERE id > 30000");
+        cluster.compactTables(databaseName);
+        Set<String> erasedKeys = new HashSet<>(listObjectKeys());
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("VACUUM FULL people");
+        erasedKeys.removeAll(listObjectKeys());
+
+        remote.execute("RESTORE TABLE people TO VERSION AS OF " + version);
+
+        assertThat(listObjectKeys()).doesNotContainAnyElementsOf(erasedKeys);
+        assertThat(remote.queryValue("SELECT count(*) FROM people WHERE note = 'note'")).isEqualTo("30000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DELETE FROM people", "DROP TABLE people"})
+    void restoreKeepsAFormerDefaultOutOfTheDefinition(String mistakeSql) {
+        local.execute("INSERT INTO people VALUES (0, 0, 0, 'unflushed')");
+        local.execute(
+                "ALTER TABLE people ADD token text DEFAULT 'secret'; ALTER TABLE people ALTER token DROP DEFAULT");
+        local.execute("INSERT INTO people (id) VALUES (-1)");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("VACUUM FULL people");
+        local.execute(mistakeSql);
+
+        remote.execute("RESTORE TABLE people TO VERSION AS OF " + version);
+
+        assertThat(local.queryValue("SELECT count(*), count(*) FILTER (WHERE token = 'secret') FROM people"))
+                .isEqualTo(local.queryValue("SELECT 30002, 30001"));
+        assertThat(formatDefinition()).doesNotContain("secret");
+    }
+
+    @Test
     void vacuumRemovesTheFormerDefaultOfAnAddedColumn() {
         local.execute("INSERT INTO people VALUES (0, 0, 0, 'unflushed')");
         local.execute(
@@ -94,14 +132,7 @@ class ErasureTest extends EngineTestBase {
 
         assertThat(remote.queryValue("SELECT count(*) FROM people WHERE token = 'secret'"))
                 .isEqualTo("30001");
-        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
-            assertThat(pin.getState()
-                            .getCatalog()
-                            .findRelation("public", "people")
-                            .orElseThrow()
-                            .toString())
-                    .doesNotContain("secret");
-        }
+        assertThat(formatDefinition()).doesNotContain("secret");
     }
 
     @Test
@@ -121,6 +152,12 @@ class ErasureTest extends EngineTestBase {
                 session.execute("VACUUM FULL narrow");
                 session.expectError("VACUUM FULL wide", "55000");
             }
+        }
+    }
+
+    private String formatDefinition() {
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            return pin.getState().getCatalog().findRelation("public", "people").orElseThrow().toString();
         }
     }
 

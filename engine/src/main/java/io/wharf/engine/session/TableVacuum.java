@@ -98,7 +98,7 @@ final class TableVacuum {
             }
             definitionVersion = state.getPersistentCatalog().getDefinitionVersion(tableId);
             addedColumns = table.columns().stream()
-                    .filter(TableVacuum::hasFormerDefault)
+                    .filter(ColumnDefinition::hasFormerDefault)
                     .toList();
         }
         vacuumTable(tableId, addedColumns);
@@ -109,22 +109,8 @@ final class TableVacuum {
         }
     }
 
-    /** Returns whether the definition keeps, for the rows from before {@code column} was added, a value that is no longer its default. */
-    private static boolean hasFormerDefault(ColumnDefinition column) {
-        return column.missingValueText() != null
-                && (column.defaultSql() == null || !column.defaultSql().contains(column.missingValueText()));
-    }
-
-    private static boolean lacksAnyColumn(Segment segment, List<ColumnDefinition> columns) {
-        return columns.stream()
-                .anyMatch(column -> segment.data() instanceof DataFile file
-                        ? file.findStatistics(column.id()) == null
-                        : !((MemoryRows) segment.data()).storesColumn(column)
-                                || BaseUsage.inheritsMissingValue(segment, column));
-    }
-
     private boolean tryRemoveMissingValues(DatabaseState state, TableSnapshot table, List<ColumnDefinition> columns) {
-        if (table.getSegments().stream().anyMatch(segment -> lacksAnyColumn(segment, columns))) {
+        if (table.getSegments().stream().anyMatch(segment -> BaseUsage.lacksAnyColumn(segment, columns))) {
             return false;
         }
         TableDefinition altered = table.getDefinition()
@@ -147,7 +133,7 @@ final class TableVacuum {
         long sealVersion = database.commitRewrite(Changes.createSealTail(tableId));
         Predicate<Segment> needsRewrite = inspectTable(
                         tableId, sealVersion, table -> createSegmentFilter(table, sealVersion))
-                .or(segment -> segment.data() instanceof DataFile && lacksAnyColumn(segment, addedColumns));
+                .or(segment -> segment.data() instanceof DataFile && BaseUsage.lacksAnyColumn(segment, addedColumns));
         // Until this version, a distributed update may copy a sealed chunk with its deleted rows, as the base of its
         // rows.
         long rewrittenVersion = rewriteSegments(tableId, sealVersion, _ -> needsRewrite);

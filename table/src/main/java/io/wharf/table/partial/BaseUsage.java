@@ -2,6 +2,7 @@ package io.wharf.table.partial;
 
 import com.google.common.base.Suppliers;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.table.MemoryRows;
 import io.wharf.table.DataFile;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
@@ -112,5 +113,13 @@ public final class BaseUsage {
                     }
                     return oldest.base() instanceof MemoryChunk base && !base.storesColumn(column);
                 });
+    }
+
+    /** Returns whether a row of {@code segment} may take the missing value of one of {@code columns} from the definition. */
+    public static boolean lacksAnyColumn(Segment segment, List<ColumnDefinition> columns) {
+        return columns.stream()
+                .anyMatch(column -> segment.data() instanceof DataFile file
+                        ? file.findStatistics(column.id()) == null
+                        : !((MemoryRows) segment.data()).storesColumn(column) || inheritsMissingValue(segment, column));
     }
 }

@@ -28,6 +28,7 @@ import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.BitSet;
+import io.wharf.data.ColumnDefinition;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -165,9 +166,13 @@ public final class TableWriter implements AutoCloseable {
         hasPartialRows = true;
     }
 
-    /** Inserts the live rows of {@code chunk}, which is a segment of another table. */
-    void copyRows(TableSegment chunk, boolean keepsPartialRows) {
-        fileWriter.appendLiveRows(chunk, keepsPartialRows);
+    /** Inserts the live rows of {@code chunk}, which is a segment of another table with {@code sourceColumns}. */
+    void copyRows(TableSegment chunk, List<ColumnDefinition> sourceColumns, boolean keepsPartialRows) {
+        if (keepsPartialRows) {
+            fileWriter.appendLiveRows(chunk, true);
+        } else {
+            fileWriter.appendStream(chunk.readLiveRows(sourceColumns));
+        }
         rowCountChange += chunk.getLiveRowCount();
         if (!fileWriter.getBufferedPartialRows().isEmpty()) {
             // They replace no row of this table, so only a file can name their bases.

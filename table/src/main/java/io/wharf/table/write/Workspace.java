@@ -8,7 +8,9 @@ import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaChange;
+import io.wharf.table.partial.BaseUsage;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
 import io.wharf.data.vector.RowBatch;
@@ -228,26 +230,28 @@ public final class Workspace {
         return fillTable(targetId, source, sourceId, false);
     }
 
-    /** As {@link #cloneRows} from a past version. If a VACUUM FULL may have run since, it shares no file that holds more than live values. */
+    /** As {@link #cloneRows} from a past version. If a VACUUM FULL may have run since, it keeps only live values in files, index runs and the definition. */
     public Workspace restoreRows(long targetId, DatabaseState past, long sourceId) {
         TableState current = base.findTableState(sourceId);
         boolean mayBeErased = current == null
                 || current.getCounters().fencesAnyVersion(List.of(past.getVersion()))
                 || !scope.storage().getClusterFormat().allowsFeature(FormatFeature.BASE_FENCE);
-        TableState source = past.getTableState(sourceId);
         TableState replaced = base.findTableState(targetId);
         boolean isFenced = replaced != null && replaced.getCounters().fencesAnyVersion(List.of(past.getVersion()));
-        Workspace filled = fillTable(
-                targetId,
-                begin(past),
-                sourceId,
-                (mayBeErased || isFenced)
-                        && source.getTree().listSegments().stream()
-                                .anyMatch(segment -> holdsDeadValues(segment, source)));
+        Workspace filled = mayBeErased || isFenced
+                ? removeFormerDefaults(targetId).fillTable(targetId, begin(past), sourceId, true)
+                : fillTable(targetId, begin(past), sourceId, false);
         // The fence of a later VACUUM FULL makes the restore run again.
         return filled.withStagedTable(
                 filled.view.getTableState(targetId),
                 filled.getStagedTable(targetId).withBaseVersion(isFenced ? base.getVersion() : past.getVersion()));
+    }
+
+    private Workspace removeFormerDefaults(long tableId) {
+        TableDefinition table = view.getTableState(tableId).getDefinition();
+        TableDefinition altered =
+                table.mapColumns(column -> column.hasFormerDefault() ? column.withMissingValueText(null) : column);
+        return altered.equals(table) ? this : applySchemaChanges(List.of(new SchemaChange.AlterRelation(altered)));
     }
 
     private static boolean holdsDeadValues(TableSegment segment, TableState table) {
@@ -263,10 +267,18 @@ public final class Workspace {
         TableState target = view.getTableState(targetId);
         Map<String, Long> sourceVersions =
                 new HashMap<>(source.getStagedTable(sourceId).sourceVersions());
+        List<ColumnDefinition> sourceColumns = sourceTable.getDefinition().columns();
+        TableDefinition targetDefinition = target.getDefinition();
+        List<ColumnDefinition> filledColumns = sourceColumns.stream()
+                .filter(column -> column.missingValueText() != null
+                        && targetDefinition.columns().stream()
+                                .anyMatch(other -> other.id() == column.id() && other.missingValueText() == null))
+                .toList();
         List<TableSegment> chunks = new ArrayList<>();
         for (TableSegment segment : sourceTable.getTree().listSegments()) {
             if (!(segment.getRows() instanceof StoredFile file)
-                    || (omitsDeadValues && holdsDeadValues(segment, sourceTable))) {
+                    || (omitsDeadValues && holdsDeadValues(segment, sourceTable))
+                    || BaseUsage.lacksAnyColumn(segment.asSegment(), filledColumns)) {
                 chunks.add(segment);
                 continue;
             }
@@ -289,7 +301,7 @@ public final class Workspace {
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
             writer.skipUniqueChecks();
-            chunks.forEach(chunk -> writer.copyRows(chunk, !omitsDeadValues));
+            chunks.forEach(chunk -> writer.copyRows(chunk, sourceColumns, !omitsDeadValues));
             return writer.finish();
         }
     }
