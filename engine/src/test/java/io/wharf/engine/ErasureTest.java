@@ -100,7 +100,8 @@ class ErasureTest extends EngineTestBase {
         remote.execute("RESTORE TABLE people TO VERSION AS OF " + version);
 
         assertThat(listObjectKeys()).doesNotContainAnyElementsOf(erasedKeys);
-        assertThat(remote.queryValue("SELECT count(*) FROM people WHERE note = 'note'")).isEqualTo("30000");
+        assertThat(remote.queryValue("SELECT count(*) FROM people WHERE note = 'note'"))
+                .isEqualTo("30000");
     }
 
     @ParameterizedTest
@@ -157,7 +158,11 @@ class ErasureTest extends EngineTestBase {
 
     private String formatDefinition() {
         try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
-            return pin.getState().getCatalog().findRelation("public", "people").orElseThrow().toString();
+            return pin.getState()
+                    .getCatalog()
+                    .findRelation("public", "people")
+                    .orElseThrow()
+                    .toString();
         }
     }
 

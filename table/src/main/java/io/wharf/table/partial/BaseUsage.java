@@ -2,8 +2,8 @@ package io.wharf.table.partial;
 
 import com.google.common.base.Suppliers;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.table.MemoryRows;
 import io.wharf.table.DataFile;
+import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
 import io.wharf.table.TableSnapshot;
