@@ -121,6 +121,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 ## Tests and benchmarks
 
 - [The baseline](baseline.md)
+- [Where the time of the main job goes at full size](where-the-time-goes.md)
 - [Checking every answer of the mixed benchmark](benchmark-checker.md)
 - [Benchmark answers that the checker could not confirm](unconfirmed-benchmark-answers.md)
 - [What the correctness fixes cost](cost-of-correctness-fixes.md)

@@ -114,7 +114,7 @@ lasted 38 s and ingest's p99 was 32 s. The single client was probably the cause,
 
 ### With lookups over all history
 
-[Scaling](../docs/scaling.md#40-databases-and-200-gb) has the figures. Both targets were missed. Each dashboard node received 130 to 160 MB/s
+At commit `9310c822`, the p99 from the start of the `MERGE` was 49 ms for ingest and 285 ms for the dashboards, and 13.6 s in the closed loop. Both targets were missed. Each dashboard node received 130 to 160 MB/s
 and used 5 of its 8 cores. No profile was taken. The slowest shape reads 6,000 consecutive rows of an arbitrary file, for which a node
 loads whole columns or downloads the file; only key lookups read single pages.
 

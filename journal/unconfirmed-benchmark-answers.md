@@ -17,3 +17,5 @@ At six times the realistic load, with ingest seconds behind, the search was inco
 | **Ordering commits by the first answer that includes them** | Chosen. An answer for a rare customer depends on few commits, so its search is complete |
 
 That order only guides the search. A set must still have the exact fingerprint, and be possible by the times of sending and acknowledgement.
+
+The checker now [reads the order from past versions](bugs/tools/benchmark-cannot-decide-answers.md) when that fails too.
