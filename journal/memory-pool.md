@@ -24,7 +24,7 @@ Heaps of 1 GiB, one run each, on a busy machine. No node exited. The cost of a c
 | Clones of 20 million rows, every 13th deleted | 273 clones: 9 MiB of metadata, and 70 MiB live. The owner used to exit at about 170 |
 | 66 sessions with large settings, messages, transactions, cursors, bulk writes and queries | Refusals with 53000; at most 816 MiB live |
 | 1,000 tables of 300 columns, 100 databases, and queries of `information_schema.columns` | Up to 685 MiB untracked. Most of it was hash maps, probably the rows of `SchemaRows` |
-| 30 COPYs into 1 of 600 columns, beside wide results and updates | Up to 657 MiB untracked, in `long` arrays of unknown origin. Six writes got 57P03 |
+| 30 COPYs into 1 of 600 columns, beside wide results and updates | Up to 657 MiB untracked, in `long` arrays, [since charged](bugs/memory-and-overload/many-columns-exhaust-heap.md). Six writes got 57P03 |
 
 ## Wrong guesses
 

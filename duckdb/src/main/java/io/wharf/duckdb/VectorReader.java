@@ -45,9 +45,12 @@ import org.jspecify.annotations.Nullable;
 final class VectorReader {
     private static final long MAX_BATCH_BYTES = 1 << 20;
 
+    /** Each value has a slot of 8 bytes, so a whole chunk of 1,600 columns would have 26 MB. One of up to 128 columns is not divided. */
+    private static final int MAX_BATCH_VALUE_COUNT = 1 << 18;
+
     private VectorReader() {}
 
-    /** Reads the rows of {@code chunk} from the index {@code start}, up to the first with which they exceed {@link #MAX_BATCH_BYTES}. */
+    /** Reads the rows of {@code chunk} from the index {@code start}, up to the first with which they exceed {@link #MAX_BATCH_BYTES} or {@link #MAX_BATCH_VALUE_COUNT}. */
     static RowBatch readChunk(long chunk, List<SqlType> types, int start) {
         List<IntToLongFunction> sizeReaders = new ArrayList<>();
         for (int columnIndex = 0; columnIndex < types.size(); columnIndex++) {
@@ -57,7 +60,9 @@ final class VectorReader {
                 sizeReaders.add(sizeReader);
             }
         }
-        int maxRowCount = (int) DATA_CHUNK_GET_SIZE.call(chunk) - start;
+        int maxRowCount = Math.min(
+                (int) DATA_CHUNK_GET_SIZE.call(chunk) - start,
+                Math.ceilDiv(MAX_BATCH_VALUE_COUNT, Math.max(1, types.size())));
         int rowCount = sizeReaders.isEmpty() ? maxRowCount : 0;
         for (long sizeBytes = 0; rowCount < maxRowCount && sizeBytes <= MAX_BATCH_BYTES; rowCount++) {
             for (IntToLongFunction sizeReader : sizeReaders) {

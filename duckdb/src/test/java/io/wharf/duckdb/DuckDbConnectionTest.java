@@ -98,6 +98,22 @@ class DuckDbConnectionTest {
     }
 
     @Test
+    void dividesAChunkOfManyColumns() {
+        List<RowBatch> batches = connection
+                .query(
+                        "SELECT %s FROM range(3000)".formatted(String.join(", ", Collections.nCopies(1600, "range"))),
+                        Collections.nCopies(1600, SqlType.BIGINT))
+                .readAllBatches();
+
+        assertThat(batches).allMatch(batch -> batch.getSizeBytes() < 3 << 20);
+        assertThat(batches.stream()
+                        .flatMapToLong(batch -> LongStream.of(((LongVector) batch.getColumn(1599)).getValues())
+                                .limit(batch.rowCount()))
+                        .toArray())
+                .isEqualTo(LongStream.range(0, 3000).toArray());
+    }
+
+    @Test
     void passesEachConnectionsContextToFunctions() {
         instance.registerFunction(
                 "get_context",

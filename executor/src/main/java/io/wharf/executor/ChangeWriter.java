@@ -5,6 +5,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.NullVectors;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.sql.command.Write;
 import io.wharf.table.TableSnapshot;
@@ -12,6 +13,7 @@ import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.TableWriter.RepeatedKeyPolicy;
 import io.wharf.table.write.Workspace;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Passes the rows of a {@link Write#changes} query to a {@link TableWriter}, and counts them. One thread uses it. */
 public final class ChangeWriter implements AutoCloseable {
     private static final BitSet NO_ROWS = new BitSet();
+
+    /** Partial rows are boxed, which takes several times the size of their vectors until the writer converts them. */
+    private static final long MAX_UPDATE_SLICE_BYTES = 4 << 20;
 
     private final Write.Kind kind;
     private final Write.RepeatPolicy repeatPolicy;
@@ -122,11 +127,14 @@ public final class ChangeWriter implements AutoCloseable {
                 updatedIndexes.add(rowIndexes[index]);
             }
         }
-        if (!updatedIndexes.isEmpty()) {
+        long sliceCount = 1 + NullVectors.measureUnsharedBytes(newRows) / MAX_UPDATE_SLICE_BYTES;
+        int sliceRowCount = (int) Math.ceilDiv(newRows.rowCount(), sliceCount);
+        for (int start = 0; start < updatedIndexes.size(); start += sliceRowCount) {
+            IntList slice = updatedIndexes.subList(start, Math.min(updatedIndexes.size(), start + sliceRowCount));
             writer.updateRows(
                     newRows,
-                    updatedIndexes.toIntArray(),
-                    updatedIndexes.intStream().mapToLong(addresses::getLong).toArray(),
+                    slice.toIntArray(),
+                    slice.intStream().mapToLong(addresses::getLong).toArray(),
                     inheritedColumns);
         }
         return otherCount;

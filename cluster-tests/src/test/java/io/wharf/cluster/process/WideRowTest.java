@@ -6,7 +6,13 @@ import io.wharf.cluster.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +84,45 @@ class WideRowTest {
             assertThat(TestCluster.queryLong(
                             connection, "SELECT sum(status) FROM documents WHERE status = length(body)"))
                     .isEqualTo(4 * (1499 * 100_000L + 98_500 * 32));
+        }
+    }
+
+    /** The rows of the query take 1.2 GB, and those of the inserts 48 MB each. */
+    @Test
+    void boundsTheRowsOfAThousandColumns(@TempDir Path directory) throws Exception {
+        String selectCopies = "SELECT readings.* FROM readings, generate_series(1, %d)";
+        try (TestCluster cluster = startCluster(directory);
+                Connection connection = cluster.openConnection(NODE_ID);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            TestCluster.executeSql(
+                    connection,
+                    "CREATE TABLE readings AS SELECT %s FROM generate_series(1, 500) i; CREATE TABLE copies (LIKE readings)"
+                            .formatted(IntStream.range(0, 1000)
+                                    .mapToObj(index -> "i AS c" + index)
+                                    .collect(Collectors.joining(", "))));
+            // This loads the columns, so that the local executor starts the other statements.
+            TestCluster.executeSql(connection, "SELECT * FROM readings");
+            TestCluster.executeSql(
+                    connection,
+                    "BEGIN; DECLARE pairs CURSOR FOR %s; FETCH pairs; COMMIT".formatted(selectCopies.formatted(300)));
+
+            Callable<Integer> insertCopies = () -> {
+                try (Connection session = cluster.openConnection(NODE_ID)) {
+                    TestCluster.executeSql(session, "INSERT INTO copies " + selectCopies.formatted(12));
+                    return 6000;
+                } catch (SQLException refusal) {
+                    assertThat(refusal.getSQLState()).as(refusal.toString()).isEqualTo("53000");
+                    return 0;
+                }
+            };
+            long insertedRowCount = 0;
+            for (Future<Integer> insert : executor.invokeAll(Collections.nCopies(30, insertCopies))) {
+                insertedRowCount += insert.get();
+            }
+
+            assertThat(TestCluster.queryLong(connection, "SELECT count(*) FROM copies WHERE c0 = c999"))
+                    .isPositive()
+                    .isEqualTo(insertedRowCount);
         }
     }
 

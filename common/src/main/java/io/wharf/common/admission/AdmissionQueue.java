@@ -56,6 +56,13 @@ public final class AdmissionQueue {
                 requestPermit(false).completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS), cancellation);
     }
 
+    /** Takes a permit, which the caller then releases, if one is free. No request waits then. */
+    public synchronized boolean tryAcquirePermit() {
+        boolean isFree = freeCount > 0;
+        freeCount -= isFree ? 1 : 0;
+        return isFree;
+    }
+
     public synchronized void releasePermit() {
         backlog.recordLength(newWaiters.size());
         while (!admittedWaiters.isEmpty()) {

@@ -20,6 +20,7 @@ public enum MemoryUse {
     SESSION_STATE(Kind.SESSION, 15, "savepoints and settings"),
     TRANSACTION_LOGS(Kind.SESSION, 15, "the statements of open transactions"),
     SMALL_WRITES(Kind.SESSION, 8, "uncommitted writes and returned rows"),
+    QUEUED_CHANGES(Kind.SESSION, 20, "the rows of bulk statements that wait for a permit"),
     PREPARED_STATEMENTS(Kind.SESSION, 20, "prepared statements, portals and cursors"),
     UNREAD_RESULTS(Kind.SESSION, 6, "unread results"),
     CONNECTION_BUFFERS(Kind.SESSION, 3, "buffers of idle connections"),

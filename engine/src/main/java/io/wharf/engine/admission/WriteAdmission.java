@@ -20,6 +20,7 @@ public final class WriteAdmission {
     private final WriteLimits limits;
     private final AdmissionQueue bulkPermits;
     private final MemoryAccount heapAccount;
+    private final MemoryAccount queuedAccount = MemoryPool.HEAP.openAccount(MemoryUse.QUEUED_CHANGES);
     private final Map<String, CommitAdmission> commitAdmissions =
             new MapMaker().weakValues().makeMap();
 
@@ -58,8 +59,17 @@ public final class WriteAdmission {
         heapAccount.addBytes(-sizeBytes);
     }
 
-    void acquireBulkPermit(Cancellation cancellation) {
-        bulkPermits.acquirePermit(limits.bulkQueueTimeout(), cancellation);
+    /** The statement holds {@code heldBytes} that nothing else accounts for. If those do not fit, it gets only a permit that is free now. */
+    void acquireBulkPermit(long heldBytes, Cancellation cancellation) {
+        if (queuedAccount.tryAcquireBytes(heldBytes)) {
+            try {
+                bulkPermits.acquirePermit(limits.bulkQueueTimeout(), cancellation);
+            } finally {
+                queuedAccount.addBytes(-heldBytes);
+            }
+        } else if (!bulkPermits.tryAcquirePermit()) {
+            throw queuedAccount.createRefusal();
+        }
     }
 
     void releaseBulkPermit() {

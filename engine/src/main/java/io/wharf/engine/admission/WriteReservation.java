@@ -18,18 +18,27 @@ public final class WriteReservation {
 
     /** Accounts for changes, and waits for a bulk permit when they pass the bulk threshold. */
     public void addChanges(long sizeBytes, Cancellation cancellation) {
+        addChanges(sizeBytes, 0, cancellation);
+    }
+
+    /** As {@link #addChanges(long, Cancellation)}, for a statement whose query has already computed {@code bufferedBytes} of further rows. */
+    public void addChanges(long sizeBytes, long bufferedBytes, Cancellation cancellation) {
         changeBytes += sizeBytes;
         if (changeBytes <= WriteAdmission.BULK_THRESHOLD_BYTES) {
             acquireUsedBytes();
         } else {
-            acquireBulkPermit(cancellation);
+            acquireBulkPermit(sizeBytes + bufferedBytes, cancellation);
         }
     }
 
     /** Waits for a bulk permit, unless the statement has one. */
     public void acquireBulkPermit(Cancellation cancellation) {
+        acquireBulkPermit(0, cancellation);
+    }
+
+    private void acquireBulkPermit(long heldBytes, Cancellation cancellation) {
         if (!hasBulkPermit) {
-            admission.acquireBulkPermit(cancellation);
+            admission.acquireBulkPermit(heldBytes, cancellation);
             hasBulkPermit = true;
         }
     }

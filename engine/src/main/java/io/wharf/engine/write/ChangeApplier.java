@@ -63,20 +63,24 @@ final class ChangeApplier implements AutoCloseable {
     void applyChanges(RowStream changes) {
         try (changes) {
             for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
-                applyBatch(batch);
+                applyBatch(batch, changes.getBufferedBytes());
             }
         }
     }
 
     /** {@code batch} may have the row numbers of {@link SourceOrder#numberChanges}, by which the RETURNING rows are then sorted. */
     void applyBatch(RowBatch batch) {
+        applyBatch(batch, 0);
+    }
+
+    private void applyBatch(RowBatch batch, long bufferedBytes) {
         isNumbered = batch.columns().size()
                 > Write.FIRST_COLUMN_INDEX
                         + write.table().columns().size()
                         + write.returning().size();
         scope.getCancellation().throwIfCancelled();
         RowBatch changes = writer.deleteOldRows(batch);
-        reservation.addChanges(NullVectors.measureUnsharedBytes(changes), scope.getCancellation());
+        reservation.addChanges(NullVectors.measureUnsharedBytes(changes), bufferedBytes, scope.getCancellation());
         if (changedKeys != null) {
             changedKeys.addChanges(changes, reservation);
         }

@@ -1,6 +1,8 @@
 package io.wharf.executor.local.cache;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.Cancellation;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.memory.MemoryPool;
@@ -64,6 +66,7 @@ final class ColdLookups {
         cancellation.throwIfCancelled();
         long pageCount = 0;
         long startedBytes = 0;
+        long valueCount = 0;
         int coldFileCount = 0;
         boolean canStartReads = true;
         for (TableCache.SegmentRows rows : found) {
@@ -71,12 +74,15 @@ final class ColdLookups {
                 long filePageCount =
                         estimatePageCount(file, demand, rows.positions().size());
                 pageCount += filePageCount;
+                valueCount += (long) rows.positions().size() * demand.uses().size();
                 coldFileCount++;
                 startedBytes +=
                         Math.min(DataFileCache.MAX_STARTED_READ_BYTES, filePageCount * ObjectTrailer.BLOCK_BYTES);
                 canStartReads &= file.getFile().isPaged() && !file.getFile().isPartial();
             }
         }
+        // Other threads decode the values, so their slots are charged here.
+        AllocationBudget.chargeBytes(Long.BYTES * valueCount, Ints.saturatedCast(valueCount));
         if (!canStartReads || pageCount > MAX_SERIAL_PAGE_COUNT) {
             return readInParallel(found, demand, cancellation);
         }

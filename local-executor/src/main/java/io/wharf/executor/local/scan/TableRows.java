@@ -1,6 +1,7 @@
 package io.wharf.executor.local.scan;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
@@ -137,7 +138,7 @@ public final class TableRows extends Rows {
         if (column == null || column.type().getVectorKind() == VectorKind.LONG) {
             return super.findValueIds(symbol);
         }
-        long[] ids = new long[getRowCount()];
+        long[] ids = allocateSlots();
         long nextId = 0;
         StoredColumn[] values = openColumn(column);
         for (int run = 0; run < values.length; run++) {
@@ -156,7 +157,7 @@ public final class TableRows extends Rows {
     }
 
     private ColumnVector readLongColumn(ColumnDefinition column) {
-        long[] slots = new long[getRowCount()];
+        long[] slots = allocateSlots();
         boolean[] nulls = null;
         StoredColumn[] runValues = openColumn(column);
         for (int run = 0; run < readers.size(); run++) {
@@ -194,12 +195,18 @@ public final class TableRows extends Rows {
         return values;
     }
 
+    /** The row budget does not bound the number of columns, so each is charged like one of a {@link VectorBuilder}. */
+    private long[] allocateSlots() {
+        AllocationBudget.chargeBytes((long) Long.BYTES * getRowCount(), getRowCount());
+        return new long[getRowCount()];
+    }
+
     private int getRunStart(int run) {
         return run == 0 ? 0 : runEnds[run - 1];
     }
 
     private ColumnVector computeAddresses() {
-        long[] addresses = new long[getRowCount()];
+        long[] addresses = allocateSlots();
         for (int run = 0; run < readers.size(); run++) {
             for (int index = getRunStart(run); index < runEnds[run]; index++) {
                 addresses[index] = readers.get(run).getRowAddress(positions[index]);
