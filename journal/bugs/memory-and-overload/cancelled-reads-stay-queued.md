@@ -8,9 +8,14 @@
 
 **Fix.** Queued reads of rows and key indexes are skipped after a cancellation. While 16 range reads of cancelled statements are running, a statement waits before it starts another on its own thread.
 
-Reads that have started still finish. In three runs, the node downloaded 75 to 133 MiB after the load, and the next lookup took 3.4 to 6.0 s.
+That left the reads that had started. In three runs, the node downloaded 75 to 133 MiB after the load, and the next lookup took 3.4 to 6.0 s. Other statements may wait for the same read,
+so each fetch of blocks and each shared load of metadata now records its waiters (`ReadWaiters`). The timer that hedges reads aborts one whose waiters have all gone: cancelled statements, and closed scans of
+the general executor. A later statement starts a new read. The interrupt reaches only the call of the store, so it [closes no shared channel](../sessions/timeout-ignores-downloads.md).
+`Gatherers.mapConcurrent` ignores interrupts, so reads of several ranges no longer use it.
 
-**Cost.** That wait, on a node whose statements time out.
+A read of under 500 ms always finishes, so that a retry with a short timeout finds its blocks. Whole key indexes, delete files, past versions and columns still load to their end. They fill
+caches, without which the retries would never succeed.
 
-**Tests.** `ColdColumnOverloadTest.skipsTheQueuedReadsOfACancelledStatement`, `AbandonedReadTest`.
-`TimeBoundKnownIssuesTest.endsAStartedReadWithItsStatement` is expected to fail: other statements may wait for the same read, and [an interrupt is unsafe](../sessions/timeout-ignores-downloads.md).
+**Cost.** That wait, on a node whose statements time out. An abort closes a connection to S3, and discards the bytes that it has received.
+
+**Tests.** `ColdColumnOverloadTest.skipsTheQueuedReadsOfACancelledStatement`, `AbandonedReadTest`, `TimeBoundKnownIssuesTest.endsAStartedReadWithItsStatement`.

@@ -9,7 +9,7 @@ A change of roles waited up to 5 s for another transaction's pending policy, wha
 counted as a sent commit before it had written anything.
 
 **Fix.** `Cancellation.callCancellably` runs a read on another thread, and the statement only waits for it. It covers files, ranges, delete files, past versions and
-the views of the log. The read itself is never cancelled, because other statements may wait for the same cache entry. Waits for pools and permits end too, and
+the views of the log. The read itself continues while [other statements wait for it](../memory-and-overload/cancelled-reads-stay-queued.md). Waits for pools and permits end too, and
 tasks that a statement must outlast inherit its cancellation. A change of roles can be cancelled until its first write to storage.
 
 **Rejected.** Interrupting the thread would close shared file channels. A time limit for the few heavy queries that wait behind long scans would refuse

@@ -1,10 +1,16 @@
 package io.wharf.store;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /** The range semantics of {@link ObjectStore#getRange}. */
 public final class ByteRanges {
@@ -12,15 +18,41 @@ public final class ByteRanges {
 
     private ByteRanges() {}
 
-    /** Returns the results of {@code reader} for all of {@code ranges}, or empty if one of them is. */
+    /** Returns the results of {@code reader} for all of {@code ranges}, or empty if one of them is. An interrupt ends all reads. */
     public static Optional<List<ByteString>> readConcurrently(
             List<ObjectStore.Range> ranges, Function<ObjectStore.Range, Optional<ByteString>> reader) {
         List<ByteString> contents = (ranges.size() == 1
                         ? ranges.stream().map(reader)
-                        : ranges.stream().gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, reader)))
+                        : readOnOtherThreads(ranges, reader).stream())
                 .flatMap(Optional::stream)
                 .toList();
         return contents.size() == ranges.size() ? Optional.of(contents) : Optional.empty();
+    }
+
+    /** {@code Gatherers.mapConcurrent} would ignore an interrupt. */
+    private static List<Optional<ByteString>> readOnOtherThreads(
+            List<ObjectStore.Range> ranges, Function<ObjectStore.Range, Optional<ByteString>> reader) {
+        ExecutorService threads = Executors.newFixedThreadPool(
+                MAX_CONCURRENT_READS, Thread.ofVirtual().factory());
+        try {
+            List<Future<Optional<ByteString>>> reads = ranges.stream()
+                    .map(range -> threads.submit(() -> reader.apply(range)))
+                    .toList();
+            List<Optional<ByteString>> contents = new ArrayList<>(reads.size());
+            for (Future<Optional<ByteString>> read : reads) {
+                contents.add(read.get());
+            }
+            return contents;
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new StoreUnavailableException(
+                    "interrupted while reading %d ranges".formatted(ranges.size()), exception);
+        } catch (ExecutionException exception) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(exception.getCause()));
+            throw new IllegalStateException(exception);
+        } finally {
+            var _ = threads.shutdownNow();
+        }
     }
 
     /** Returns how many of {@code length} bytes from {@code offset} exist in an object of {@code sizeBytes}. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.Ticker;
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -21,7 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Waits and reads that have no time bound. */
+/** Waits and reads that once had no time bound. */
 class TimeBoundKnownIssuesTest extends InProcessCluster {
     private static final Duration REACTION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -62,7 +61,6 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the end of the read after its statement")
     void endsAStartedReadWithItsStatement() {
         startNode("ingest-0").createCounters(DATABASE).putRange(0, CounterTable.BULK_ROW_COUNT, 1);
         InProcessNode reader = startNode("science-0");
@@ -88,7 +86,7 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
             cancelStatement();
             assertFailsWith(SqlState.QUERY_CANCELED, () -> getResult(statement));
 
-            assertThat(readEnd).as("the end of the read after its statement").succeedsWithin(REACTION_TIMEOUT);
+            assertThat(readEnd).as("the end of the read after its statement").succeedsWithin(TIMEOUT);
         } finally {
             response.countDown();
         }

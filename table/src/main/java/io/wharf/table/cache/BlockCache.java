@@ -83,8 +83,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         if (findMetadata(object, type) != null) {
             return start.get();
         }
-        Supplier<Supplier<T>> started = transfers.startCancellableRead(
-                () -> CompletableFuture.supplyAsync(ReadStatistics.propagateScope(start), FetchThreads::startThread));
+        Supplier<Supplier<T>> started = transfers.startOnOtherThread(start);
         return () -> started.get().get();
     }
 
@@ -299,7 +298,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
 
     /**
      * Fetches the missing blocks of {@code ranges} for a scan, in parallel and in the background. It skips them if they would
-     * evict each other, and skips the requests that have not started when {@code isAbandoned} becomes true.
+     * evict each other, and skips or aborts its requests once {@code isAbandoned} is true.
      */
     CompletableFuture<Void> prefetchRanges(
             ObjectReference object, List<ByteRange> ranges, BooleanSupplier isAbandoned) {
@@ -313,8 +312,10 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
                                 Blocks.listRuns(missing, 1, object.getSizeBytes()),
                                 BlockFetcher.MAX_REQUEST_BLOCK_COUNT)
                         .stream()
-                        .map(batch ->
-                                CompletableFuture.supplyAsync(() -> prefetchBatch(object, batch, isAbandoned), threads))
+                        .map(batch -> CompletableFuture.supplyAsync(
+                                () -> ReadWaiters.runForWaiter(
+                                        isAbandoned, () -> prefetchBatch(object, batch, isAbandoned)),
+                                threads))
                         .toArray(CompletableFuture<?>[]::new));
     }
 
@@ -366,8 +367,8 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         boolean readsLargeObject =
                 !ObjectTrailer.hasTrailer(object) && object.getSizeBytes() >= ObjectTrailer.MIN_OBJECT_BYTES;
         return BlockChecksums.readChecksums(object, range -> {
-            List<ByteString> contents =
-                    FutureResults.awaitResult(transfers.startDownload(object, List.of(range), kind));
+            List<ByteString> contents = FutureResults.awaitResult(
+                    transfers.startDownload(object, List.of(range), kind, ReadWaiters.getCurrentWaiter()));
             directory.storeRanges(object, List.of(range), contents, readsLargeObject ? ReadKind.SCAN : kind);
             return ByteBuffer.wrap(contents.getFirst().toByteArray());
         });

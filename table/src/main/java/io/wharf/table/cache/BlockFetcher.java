@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 
 /** Fetches blocks from their home node or the store, verifies them and caches them. Concurrent callers fetch a block once. Thread-safe. */
@@ -23,11 +24,14 @@ final class BlockFetcher {
     /** A longer run is divided into parallel requests. */
     static final int MAX_REQUEST_BLOCK_COUNT = 128;
 
+    /** The blocks of one request share their {@code waiters}. */
+    private record RunningFetch(CompletableFuture<ByteString> content, ReadWaiters waiters) {}
+
     private final ObjectTransfers transfers;
     private final BlockDirectory directory;
     private final HeapBlocks heapBlocks;
     private final LookupBlockWriter lookupWriter;
-    private final Map<BlockKey, CompletableFuture<ByteString>> runningFetches = new ConcurrentHashMap<>();
+    private final Map<BlockKey, RunningFetch> runningFetches = new ConcurrentHashMap<>();
     private volatile PeerBlocks peers = PeerBlocks.NONE;
 
     BlockFetcher(
@@ -45,25 +49,29 @@ final class BlockFetcher {
         this.peers = peers;
     }
 
-    /** Returns {@code contents}, to which it adds {@code blocks} after one round trip. It does not block. */
+    /** Returns {@code contents}, to which it adds {@code blocks} after one round trip. It does not block. It fetches for {@link ReadWaiters#getCurrentWaiter}. */
     CompletableFuture<BlockContents> startFetch(
             ObjectReference object, BlockChecksums checksums, BitSet blocks, ReadKind kind, BlockContents contents) {
         List<CompletableFuture<ByteString>> fetches = new ArrayList<>();
-        List<CompletableFuture<ByteString>> ownFetches = new ArrayList<>();
+        List<RunningFetch> ownFetches = new ArrayList<>();
         BitSet ownBlocks = new BitSet();
+        BooleanSupplier waiter = ReadWaiters.getCurrentWaiter();
+        ReadWaiters waiters = new ReadWaiters(waiter);
         for (int index = blocks.nextSetBit(0); index >= 0; index = blocks.nextSetBit(index + 1)) {
-            CompletableFuture<ByteString> fetch = new CompletableFuture<>();
-            CompletableFuture<ByteString> running =
-                    runningFetches.putIfAbsent(new BlockKey(object.getKey(), index), fetch);
-            fetches.add(running == null ? fetch : running);
-            if (running == null) {
+            RunningFetch fetch = new RunningFetch(new CompletableFuture<>(), waiters);
+            RunningFetch running = runningFetches.merge(
+                    new BlockKey(object.getKey(), index),
+                    fetch,
+                    (earlier, _) -> earlier.waiters.tryAddWaiter(waiter) ? earlier : fetch);
+            fetches.add(running.content);
+            if (running.equals(fetch)) {
                 ownFetches.add(fetch);
                 ownBlocks.set(index);
             }
         }
         if (!ownFetches.isEmpty()) {
             var _ = CompletableFuture.completedFuture(ownBlocks)
-                    .thenCompose(_ -> requestBlocks(object, checksums, ownBlocks, kind))
+                    .thenCompose(_ -> requestBlocks(object, checksums, ownBlocks, kind, waiters))
                     .whenComplete((fetched, failure) -> {
                         visitBlocks(
                                 ownBlocks,
@@ -71,9 +79,9 @@ final class BlockFetcher {
                                 (fetch, index) -> runningFetches.remove(new BlockKey(object.getKey(), index), fetch));
                         for (int rank = 0; rank < ownFetches.size(); rank++) {
                             if (failure == null) {
-                                ownFetches.get(rank).complete(fetched.get(rank));
+                                ownFetches.get(rank).content.complete(fetched.get(rank));
                             } else {
-                                ownFetches.get(rank).completeExceptionally(failure);
+                                ownFetches.get(rank).content.completeExceptionally(failure);
                             }
                         }
                     });
@@ -95,15 +103,15 @@ final class BlockFetcher {
     }
 
     private CompletableFuture<List<ByteString>> requestBlocks(
-            ObjectReference object, BlockChecksums checksums, BitSet blocks, ReadKind kind) {
+            ObjectReference object, BlockChecksums checksums, BitSet blocks, ReadKind kind, ReadWaiters waiters) {
         List<ByteRange> ranges = Blocks.listRuns(blocks, MAX_REQUEST_BLOCK_COUNT, object.getSizeBytes());
         PeerBlocks.HomeNode home = kind == ReadKind.LOOKUP ? peers.findHomeNode(object.getKey()) : null;
         CompletableFuture<List<ByteString>> fetch = home == null
-                ? downloadBlocks(object, checksums, ranges, kind)
+                ? downloadBlocks(object, checksums, ranges, kind, waiters)
                 : CompletableFuture.supplyAsync(
                         ReadStatistics.propagateScope(() -> tryReadFromPeer(home, object, checksums, ranges)
-                                .orElseGet(() ->
-                                        FutureResults.awaitResult(downloadBlocks(object, checksums, ranges, kind)))),
+                                .orElseGet(() -> FutureResults.awaitResult(
+                                        downloadBlocks(object, checksums, ranges, kind, waiters)))),
                         FetchThreads::startThread);
         return fetch.thenApply(contents -> {
             cacheBlocks(object, blocks, contents, home == null ? kind : ReadKind.REMOTE_LOOKUP);
@@ -112,9 +120,13 @@ final class BlockFetcher {
     }
 
     private CompletableFuture<List<ByteString>> downloadBlocks(
-            ObjectReference object, BlockChecksums checksums, List<ByteRange> ranges, ReadKind kind) {
+            ObjectReference object,
+            BlockChecksums checksums,
+            List<ByteRange> ranges,
+            ReadKind kind,
+            ReadWaiters waiters) {
         return transfers
-                .startDownload(object, ranges, kind)
+                .startDownload(object, ranges, kind, waiters::tryAbandonRead)
                 .thenApply(runs -> verifyBlocks(object, checksums, Blocks.selectBlocks(ranges), splitRuns(runs)));
     }
 

@@ -37,7 +37,7 @@ public final class FileScan implements AutoCloseable {
     private final BlockCache cache;
     private final List<StoredFile> files;
     private final List<ColumnDefinition> columns;
-    private final Executor threads = ReadStatistics.wrapExecutor(Thread::startVirtualThread);
+    private final Executor threads = ReadStatistics.wrapExecutor(this::startThread);
     private final Executor callingThread = ReadStatistics.wrapExecutor(Runnable::run);
 
     /** The row groups of all files are numbered in sequence. It has the first of each file, and then their count. */
@@ -101,10 +101,19 @@ public final class FileScan implements AutoCloseable {
                 () -> cache.recordRead(getObject(fileIndex), blocks, Blocks.countBytes(blocks), ReadKind.SCAN));
     }
 
-    /** Requests that have started complete in the background. */
+    /** Lets the requests that have started be aborted, unless others wait for them. */
     @Override
     public void close() {
         closed = true;
+    }
+
+    private void startThread(Runnable task) {
+        Thread.startVirtualThread(() -> {
+            var _ = ReadWaiters.runForWaiter(() -> closed, () -> {
+                task.run();
+                return true;
+            });
+        });
     }
 
     private ObjectReference getObject(int fileIndex) {

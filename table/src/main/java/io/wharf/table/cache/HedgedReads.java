@@ -9,12 +9,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats a read that takes several times as long as usual, and returns the first result. Thread-safe. */
+/** Repeats a read that takes several times as long as usual, and returns the first result. Aborts one that nobody waits for. Thread-safe. */
 final class HedgedReads {
     private static final long MIN_DELAY_NANOS = Duration.ofMillis(20).toNanos();
     private static final int DELAY_FACTOR = 4;
@@ -34,7 +35,17 @@ final class HedgedReads {
     /** An asynchronous attempt asks only one replica, so after this further delay it is repeated without credit. */
     private static final long FAILOVER_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
-    private record RunningRead(long hedgeTimeNanos, boolean isAsync, Runnable startHedge) {}
+    /** A shorter read always finishes, since it fills the cache for a retry of its statement, and an abort closes its connection. */
+    private static final long MIN_ABORTED_READ_NANOS = Duration.ofMillis(500).toNanos();
+
+    private record RunningRead(
+            long startNanos,
+            long hedgeTimeNanos,
+            boolean isAsync,
+            AtomicBoolean isHedged,
+            Runnable startHedge,
+            BooleanSupplier waiter,
+            Runnable abort) {}
 
     private final Set<RunningRead> runningReads = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isTimerScheduled = new AtomicBoolean();
@@ -46,9 +57,14 @@ final class HedgedReads {
     /**
      * The first attempt is that of {@code tryStartAsync}, with the contract of {@link io.wharf.store.AsyncRangeReader}, or else {@code read}
      * on its own thread. The result has the failure of the first blocking attempt, unless another has succeeded before it.
+     * It can be 57014 once {@code waiter}, a test as in {@link ReadWaiters}, is true.
      */
     <T> CompletableFuture<T> startRead(
-            long sizeBytes, Predicate<Consumer<@Nullable T>> tryStartAsync, Supplier<T> read) {
+            long sizeBytes,
+            Predicate<Consumer<@Nullable T>> tryStartAsync,
+            Supplier<T> blockingRead,
+            BooleanSupplier waiter) {
+        InterruptibleRead<T> read = new InterruptibleRead<>(blockingRead);
         long roundTripCount = 1 + sizeBytes / ROUND_TRIP_BYTES;
         long startNanos = System.nanoTime();
         CompletableFuture<T> result = new CompletableFuture<>();
@@ -63,12 +79,20 @@ final class HedgedReads {
         if (!isAsync) {
             completeOrRead.accept(null);
         }
-        RunningRead running = new RunningRead(startNanos + computeDelayNanos(roundTripCount), isAsync, () -> {
+        Runnable startHedge = () -> {
             var _ = isAsync
                     ? result.completeAsync(read, FetchThreads::startThread)
                     : CompletableFuture.supplyAsync(read, FetchThreads::startThread)
                             .thenAccept(result::complete);
-        });
+        };
+        RunningRead running = new RunningRead(
+                startNanos,
+                startNanos + computeDelayNanos(roundTripCount),
+                isAsync,
+                new AtomicBoolean(),
+                startHedge,
+                waiter,
+                read::abortAttempts);
         runningReads.add(running);
         scheduleTimer();
         return result.whenComplete((_, _) -> {
@@ -88,9 +112,14 @@ final class HedgedReads {
         long nowNanos = System.nanoTime();
         runningReads.forEach(read -> {
             long lateNanos = nowNanos - read.hedgeTimeNanos;
-            if (lateNanos >= 0
+            if (nowNanos - read.startNanos >= MIN_ABORTED_READ_NANOS && read.waiter.getAsBoolean()) {
+                if (runningReads.remove(read)) {
+                    read.abort.run();
+                }
+            } else if (lateNanos >= 0
+                    && !read.isHedged.get()
                     && ((read.isAsync && lateNanos >= FAILOVER_DELAY_NANOS) || tryTakeCredit())
-                    && runningReads.remove(read)) {
+                    && !read.isHedged.getAndSet(true)) {
                 read.startHedge.run();
             }
         });

@@ -26,6 +26,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -82,8 +83,9 @@ public final class ObjectTransfers {
         return statistics;
     }
 
-    /** The caller verifies the content. Unless {@code kind} is a scan, a network thread may run the result's dependents. */
-    CompletableFuture<List<ByteString>> startDownload(ObjectReference object, List<ByteRange> ranges, ReadKind kind) {
+    /** The caller verifies the content. Unless {@code kind} is a scan, a network thread may run the result's dependents. See {@link HedgedReads#startRead} for {@code waiter}. */
+    CompletableFuture<List<ByteString>> startDownload(
+            ObjectReference object, List<ByteRange> ranges, ReadKind kind, BooleanSupplier waiter) {
         String key = object.getKey();
         long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
         statistics.recordFetch(ranges.size(), sizeBytes);
@@ -92,7 +94,7 @@ public final class ObjectTransfers {
         Predicate<Consumer<@Nullable List<ByteString>>> tryStartAsync = callback -> kind != ReadKind.SCAN
                 && store instanceof AsyncRangeReader reader
                 && reader.tryStartRead(key, storeRanges, callback);
-        return hedgedReads.startRead(sizeBytes, tryStartAsync, () -> {
+        Supplier<List<ByteString>> read = () -> {
             List<ByteString> contents =
                     callStore(key, () -> store.getRanges(key, storeRanges)).orElseThrow(() -> createAbsentError(key));
             if (contents.stream().mapToLong(ByteString::size).sum() != sizeBytes) {
@@ -101,16 +103,21 @@ public final class ObjectTransfers {
                         "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
             }
             return contents;
-        });
+        };
+        return hedgedReads.startRead(sizeBytes, tryStartAsync, read, waiter);
     }
 
     /** Like {@link Cancellation#callCancellably(Supplier)}, with the limit of {@link #startCancellableRead}. */
     <T> T readCancellably(Supplier<T> read) {
         return Cancellation.findCurrent() == null
                 ? read.get()
-                : startCancellableRead(() -> CompletableFuture.supplyAsync(
-                                ReadStatistics.propagateScope(read), FetchThreads::startThread))
-                        .get();
+                : startOnOtherThread(read).get();
+    }
+
+    /** Like {@link #startCancellableRead}, for a {@code read} that blocks. */
+    <T> Supplier<T> startOnOtherThread(Supplier<T> read) {
+        return startCancellableRead(() -> CompletableFuture.supplyAsync(
+                ReadStatistics.propagateScope(ReadWaiters.propagateWaiter(read)), FetchThreads::startThread));
     }
 
     /** Calls {@code start} once few abandoned reads are running, and returns the cancellable wait for its result. */

@@ -99,9 +99,8 @@ record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind ki
     }
 
     void fetchRanges(List<ByteRange> ranges) {
-        Cancellation statement = Cancellation.findCurrent();
         var _ = Cancellation.awaitCancellably(
-                cache.prefetchRanges(getObject(), ranges, () -> statement != null && statement.isCancelled()));
+                cache.prefetchRanges(getObject(), ranges, ReadWaiters.getCurrentWaiter()));
     }
 
     private ObjectReference getObject() {

@@ -124,7 +124,7 @@ final class PagedRowReader {
                 for (; (long) fetchedGroupCount * ParquetWriter.ROW_GROUP_ROW_COUNT < end; fetchedGroupCount++) {
                     pagedFile.fetchChunks(columns, fetchedGroupCount, fetchedGroupCount + 1);
                     var _ = pagedFile.prefetchChunks(
-                            columns, fetchedGroupCount + 1, fetchedGroupCount + 2, () -> false);
+                            columns, fetchedGroupCount + 1, fetchedGroupCount + 2, ReadWaiters.getCurrentWaiter());
                 }
                 return readColumns(reader, columns, Indexes.createRange(start, end));
             }

@@ -18,23 +18,28 @@ class HedgedReadsTest {
                             callback.accept(null);
                             return true;
                         },
-                        () -> "content"))
+                        () -> "content",
+                        () -> false))
                 .succeedsWithin(TIMEOUT)
                 .isEqualTo("content");
     }
 
     @Test
     void unansweredAsyncAttemptIsRepeatedWithoutCredit() {
-        assertThat(reads.<String>startRead(1, _ -> true, () -> "content"))
+        assertThat(reads.<String>startRead(1, _ -> true, () -> "content", () -> false))
                 .succeedsWithin(TIMEOUT)
                 .isEqualTo("content");
     }
 
     @Test
     void failureOfTheRepetitionEndsTheRead() {
-        assertThat(reads.<String>startRead(1, _ -> true, () -> {
-                    throw new IllegalStateException("injected failure");
-                }))
+        assertThat(reads.<String>startRead(
+                        1,
+                        _ -> true,
+                        () -> {
+                            throw new IllegalStateException("injected failure");
+                        },
+                        () -> false))
                 .failsWithin(TIMEOUT)
                 .withThrowableThat()
                 .withMessageContaining("injected failure");
