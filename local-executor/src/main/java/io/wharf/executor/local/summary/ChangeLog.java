@@ -177,12 +177,19 @@ final class ChangeLog {
                 || hasSameTables(closest, snapshot, encoders.get().getJoins())) {
             return findPosition(closest, execution);
         }
+        return source.cache()
+                .admitWait(() -> awaitAppend(execution, detachExecution))
+                .orElse(null);
+    }
+
+    private Optional<Position> awaitAppend(Execution execution, Function<DatabaseSnapshot, Execution> detachExecution) {
+        DatabaseSnapshot snapshot = execution.getContext().snapshot();
         CompletableFuture<Optional<Position>> position = appendQueue.submitUpdate(
                 snapshot.getVersion(),
                 0,
                 () -> Optional.ofNullable(findPosition(findClosest(snapshot), detachExecution.apply(snapshot))));
         WorkLock.awaitCompletion(position, execution.getContext().cancellation());
-        return position.join().orElse(null);
+        return position.join();
     }
 
     private @Nullable Position findPosition(Version origin, Execution execution) {

@@ -2,8 +2,11 @@ package io.wharf.executor.local.summary;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.primitives.Ints;
+import io.wharf.common.Cancellation;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.admission.ReadAdmission;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.executor.local.runtime.Execution;
@@ -74,6 +77,7 @@ public final class SummaryCache implements AutoCloseable {
             Thread.ofPlatform().name("summary-queue-", 0).daemon().factory());
     private final ScheduledExecutorService sweeper = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().name("summary-sweeper-", 0).daemon().factory());
+    private final ReadAdmission updateAdmission = new ReadAdmission("the updates of summaries");
     private final LongAdder answerCount = new LongAdder();
     private final LongAdder rowCount = new LongAdder();
     private final LongAdder keyedDifferenceCount = new LongAdder();
@@ -227,6 +231,19 @@ public final class SummaryCache implements AutoCloseable {
 
     RollupCache getRollups() {
         return rollups;
+    }
+
+    /**
+     * Runs {@code wait}, which waits for updates on other threads, or throws 53000 if the queries that do so are overloaded. They
+     * need no core meanwhile, so no other queue counts them. Background work is not refused.
+     */
+    <T extends @Nullable Object> T admitWait(Supplier<T> wait) {
+        return Cancellation.findCurrent() == null ? wait.get() : updateAdmission.callRead(wait);
+    }
+
+    @VisibleForTesting
+    List<SummaryEntry> listEntries() {
+        return List.copyOf(entries.asMap().values());
     }
 
     Executor getQueueThreads() {

@@ -1,9 +1,12 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.base.Suppliers;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
+import io.wharf.common.admission.ReadAdmission;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,10 @@ final class SummaryEntry {
     final UpdateQueue distantUpdates;
     final WorkLock scanLock = new WorkLock();
     final WindowClusters clusters = new WindowClusters();
+
+    /** The quick updates of other summaries would hide a backlog of this one from {@link SummaryCache#admitWait}. */
+    final Supplier<ReadAdmission> waitAdmission =
+            Suppliers.memoize(() -> new ReadAdmission("the update of the query's summary"));
 
     /** What the queries have cost, or would have cost without the summary, less what the summary's large scans have. */
     private final AtomicLong credit = new AtomicLong();

@@ -106,26 +106,49 @@ record SummaryRequest(
     }
 
     private SummaryUpdate.@Nullable Answer awaitSummary(SummaryEntry entry) {
-        SummaryUpdate.Mode mode = SummaryUpdate.Mode.LOCKING;
-        for (boolean hasWaited = false; entry.admitQuery(SummaryCache.getClockSeconds()); hasWaited = true) {
-            try (SummaryUpdate update = new SummaryUpdate(this, entry, mode, hasWaited)) {
-                SummaryUpdate.Answer answer = mode == SummaryUpdate.Mode.QUEUED
-                        ? awaitQueue(update.getQueue(), entry)
-                        : tryAnswer(update, entry);
-                if (answer != null) {
-                    entry.recordAnswer();
-                    cache.recordAnswer(execution);
-                }
-                return answer;
-            } catch (SummaryUpdate.ModeChangeException change) {
-                mode = change.getMode();
-            } catch (SummaryUpdate.LockedException locked) {
+        try {
+            return attemptUpdate(entry, SummaryUpdate.Mode.LOCKING, false);
+        } catch (SummaryUpdate.ModeChangeException | SummaryUpdate.LockedException interruption) {
+            // One admission covers all attempts, since the release of a lock wakes queries that then wait again.
+            return entry.waitAdmission
+                    .get()
+                    .<SummaryUpdate.@Nullable Answer>callRead(() ->
+                            cache.<SummaryUpdate.@Nullable Answer>admitWait(() -> repeatUpdate(entry, interruption)));
+        }
+    }
+
+    /** {@code firstInterruption} is the exception that has ended the first attempt. */
+    private SummaryUpdate.@Nullable Answer repeatUpdate(SummaryEntry entry, RuntimeException firstInterruption) {
+        for (RuntimeException interruption = firstInterruption; ; ) {
+            if (interruption instanceof SummaryUpdate.LockedException locked) {
                 WorkLock.awaitCompletion(
                         locked.getRelease().copy(), execution.getContext().cancellation());
-                mode = SummaryUpdate.Mode.LOCKING;
+            }
+            SummaryUpdate.Mode mode = interruption instanceof SummaryUpdate.ModeChangeException change
+                    ? change.getMode()
+                    : SummaryUpdate.Mode.LOCKING;
+            try {
+                return attemptUpdate(entry, mode, true);
+            } catch (SummaryUpdate.ModeChangeException | SummaryUpdate.LockedException nextInterruption) {
+                interruption = nextInterruption;
             }
         }
-        return null;
+    }
+
+    private SummaryUpdate.@Nullable Answer attemptUpdate(
+            SummaryEntry entry, SummaryUpdate.Mode mode, boolean hasWaited) {
+        if (!entry.admitQuery(SummaryCache.getClockSeconds())) {
+            return null;
+        }
+        try (SummaryUpdate update = new SummaryUpdate(this, entry, mode, hasWaited)) {
+            SummaryUpdate.Answer answer =
+                    mode == SummaryUpdate.Mode.QUEUED ? awaitQueue(update.getQueue(), entry) : tryAnswer(update, entry);
+            if (answer != null) {
+                entry.recordAnswer();
+                cache.recordAnswer(execution);
+            }
+            return answer;
+        }
     }
 
     private SummaryUpdate.@Nullable Answer awaitQueue(UpdateQueue queue, SummaryEntry entry) {

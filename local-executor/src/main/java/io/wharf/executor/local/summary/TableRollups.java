@@ -397,15 +397,23 @@ final class TableRollups {
                             < closest.getLog().getHead().snapshot().getVersion()) {
                 return null;
             }
-            if (forkLock.acquireOrAwaitRelease(execution.getContext().cancellation())) {
-                CompletableFuture<Void> fork = runWithLock(forkLock, () -> {
-                    if (known.equals(branches)) {
-                        addBranch(closest.forkTotals(createExecution(snapshot)));
-                    }
-                });
-                WorkLock.awaitCompletion(fork.copy(), execution.getContext().cancellation());
-            }
+            var _ = source.cache().admitWait(() -> awaitFork(known, closest, execution));
         }
+    }
+
+    /** Forks {@code closest} for the execution's snapshot, unless {@code known} is outdated. Returns false if it has waited for another fork instead. */
+    private boolean awaitFork(List<RollupTotals> known, RollupTotals closest, Execution execution) {
+        ExecutionContext context = execution.getContext();
+        if (!forkLock.acquireOrAwaitRelease(context.cancellation())) {
+            return false;
+        }
+        CompletableFuture<Void> fork = runWithLock(forkLock, () -> {
+            if (known.equals(branches)) {
+                addBranch(closest.forkTotals(createExecution(context.snapshot())));
+            }
+        });
+        WorkLock.awaitCompletion(fork.copy(), context.cancellation());
+        return true;
     }
 
     private boolean containsTable(DatabaseSnapshot snapshot) {

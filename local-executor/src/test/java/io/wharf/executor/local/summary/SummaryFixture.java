@@ -65,6 +65,10 @@ final class SummaryFixture implements AutoCloseable {
         return local.getSummaries().getStatistics();
     }
 
+    List<SummaryEntry> listEntries() {
+        return local.getSummaries().listEntries();
+    }
+
     RollupCache getRollups() {
         return local.getSummaries().getRollups();
     }

@@ -1,0 +1,88 @@
+package io.wharf.executor.local.summary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.wharf.common.Cancellation;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.table.DatabaseSnapshot;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** New queries are refused while earlier ones keep waiting for an update, and those get their answers after it. */
+@Tag("slow")
+class SummaryOverloadTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration ARRIVAL_INTERVAL = Duration.ofMillis(50);
+    private static final int MAX_QUERY_COUNT = 600;
+
+    @Test
+    void refusesQueriesBehindTheUpdateOfASummary(@TempDir Path directory) {
+        try (SummaryFixture fixture = new SummaryFixture(directory, 1)) {
+            String sql = "SELECT min(price), max(price) FROM facts";
+            fixture.repeatQuery(sql);
+            fixture.getDatabase().insertFacts(5000);
+            UpdateQueue queue = fixture.listEntries().getFirst().currentUpdates;
+            assertThat(queue.tryAcquireLock()).isTrue();
+
+            expectRefusal(() -> fixture.runLocally(sql, fixture.getDatabase().getSnapshot()), queue::releaseLock);
+        }
+    }
+
+    @Test
+    void refusesQueriesBehindTheUpdateOfRollups(@TempDir Path directory) {
+        try (SummaryFixture fixture = new SummaryFixture(directory, 1, SummaryFixture.ROLLUP_SETTINGS)) {
+            List<String> statements = IntStream.range(0, 30)
+                    .mapToObj("SELECT flag, sum(price) FROM facts WHERE status <> 's%d' GROUP BY 1"::formatted)
+                    .toList();
+            for (int run = 0; run < 3; run++) {
+                statements.forEach(
+                        sql -> fixture.runLocally(sql, fixture.getDatabase().getSnapshot()));
+            }
+            assertThat(fixture.getRollups().getAnswerCount()).isPositive();
+            fixture.getDatabase().insertFacts(200);
+            CompletableFuture<Boolean> release = new CompletableFuture<>();
+            DatabaseSnapshot slowSnapshot = Reflection.newProxy(DatabaseSnapshot.class, (_, method, arguments) -> {
+                if (Thread.currentThread().getName().startsWith("summary-queue-")) {
+                    release.join();
+                }
+                return method.invoke(fixture.getDatabase().getSnapshot(), arguments);
+            });
+
+            expectRefusal(() -> fixture.runLocally(statements.getFirst(), slowSnapshot), () -> release.complete(true));
+        }
+    }
+
+    private static void expectRefusal(Supplier<List<String>> query, Runnable resumeUpdate) {
+        List<CompletableFuture<List<String>>> runs = new ArrayList<>();
+        while (runs.size() < MAX_QUERY_COUNT && runs.stream().noneMatch(Future::isDone)) {
+            runs.add(CompletableFuture.supplyAsync(
+                    () -> new Cancellation().runWithCancellableWaits(query), Thread::startVirtualThread));
+            Uninterruptibles.sleepUninterruptibly(ARRIVAL_INTERVAL);
+        }
+        List<CompletableFuture<List<String>>> endedRuns =
+                runs.stream().filter(Future::isDone).toList();
+        resumeUpdate.run();
+
+        assertThat(endedRuns)
+                .isNotEmpty()
+                .allMatch(run -> run.isCompletedExceptionally()
+                        && run.exceptionNow() instanceof WharfException refusal
+                        && refusal.getSqlState() == SqlState.INSUFFICIENT_RESOURCES);
+        assertThat(runs.getFirst()).succeedsWithin(TIMEOUT).isEqualTo(query.get());
+        assertThat(CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new))
+                        .exceptionally(_ -> null))
+                .succeedsWithin(TIMEOUT);
+    }
+}
