@@ -1,22 +1,20 @@
-# The console misreports health and lag
+# The console misreported health and lag
 
-**Found by** a model-run tester of the console, in Chromium. Only the draining node has been reproduced since.
+**Found by** a model-run tester of the console, in Chromium.
 
-| Trigger | Symptom, and the cause if known |
-|---|---|
-| A draining or degraded node, or full storage | "All nodes serve." `NodeReport` has no state, so `ClusterSample.getNodeState` takes any report for `up` |
-| A subscription applies a large transaction, or an error has stopped it | The lag keeps its last value |
-| Text is selected | `console.js` discards updates without a notice |
-| Two storage nodes are down | The green health line stays below the notice |
-| A node is paused for 17 s | It is reported as not running |
-| The last node of an added group is removed | A lasting alarm, whose remedy fails |
-| A node fails in a group that the role may not use | The health line names it, and storage nodes |
-| The page of subscriptions is opened | The history records Wharf's own statements as a superuser's (`SubscriptionService.openSession`) |
-| 57,000 different texts in an hour, with a heap of 1 GiB | The history page is a bare 503 |
-| One text runs often | "The statements with the most time" ranks single executions |
-| A wrong password in the console; an overloaded group | The history has no `login` row, and has rows for refused calls |
-| The table of databases is scrolled sideways | Each refresh resets it, and the keyboard focus |
+| Symptom | Cause and fix | Test |
+|---|---|---|
+| "All nodes serve." with a draining or degraded node | `NodeReport` had no state. It now has that of `/health`, if the request asks for it. An earlier release does not ask, so no format gate is needed | `ConsoleTest.showsADrainingNodeAndThenItsStop` |
+| Full storage appeared nowhere | A storage node's status now says so, for the console, `/health` and `cluster status` | `FullStorageTest.refusesWritesButServesReadsAndFailsOver` |
+| The lag kept its last value | The fix of the [hidden lag](../subscriptions/hidden-lag.md) covers the console | `SubscriptionIntegrityTest.showsAGrowingLagInTheConsoleDuringALongTransaction` |
+| A selection stopped updates without a notice; the green line stayed during an outage; a refresh reset scrolling and focus | `console.js` updates the health line and shows a notice, empties it during an outage, and restores both | `console.test.mjs` |
+| A paused node was "not running", and `start-node` waited for 3 minutes | Every evicted node counted as down. Only a refused connection does now, and `start-node` explains after 20 s | `ConsoleTest.showsAnEvictedNodeThatIsPausedAsUnresponsive` |
+| A lasting alarm for a removed group | The topology keeps a group's last node. `remove-node` now records the removal in `NodeRemovals`, if the cluster is running | `ConsoleTest.omitsTheRemovedLastNodeOfAGroup` |
+| The health line named nodes that the role may not see | It ignored `Visibility` | `ConsoleTest.showsFailedNodesAndTheNewOwner` |
+| The history had Wharf's own statements as a superuser's, and no logins to the console | A session whose role the server has chosen records nothing, and the console records its logins | `ConsoleTest.recordsLoginsButNoStatementsOfTheServerAsARole` |
+| The history had refused calls | Only the first admission came before the record. Now no 53000 is recorded, except for a definition | `RefusalHistoryTest` |
+| The history page failed at 57,000 rows, and ranked single executions | It sorted a list of all rows. `HistorySummary` adds up a stream by text | `HistorySummaryTest` |
 
-**Fix.** None yet, and no change was tried. A state in `NodeReport` needs a format gate, because an earlier release refuses unknown fields.
+**Limit.** `wharf_query_history` and `pg_stat_statements` still refuse more rows than one for each 20 kB of heap, with 54000 and a hint.
 
-**Test.** `ConsoleKnownIssuesTest.showsDrainingNode`, expected to fail. The other cases have none.
+**Cost.** A sample reads one object for each stopped node of a group without running nodes. The test of the script needs jsdom.

@@ -57,7 +57,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -288,15 +287,16 @@ public final class CommitService implements AutoCloseable {
                 .map(replica -> replica.getHead().state());
     }
 
-    /** Answers {@link #fetchActivityReport} with the result of {@code reportSupplier}, which may block. */
-    public void serveActivityReport(Supplier<ByteString> reportSupplier) {
+    /** Answers {@link #fetchActivityReport} with the result of {@code handler}, which may block. */
+    public void serveActivityReport(UnaryOperator<ByteString> handler) {
         server.registerHandler(
-                PeerMethod.REPORT_ACTIVITY.getId(), (_, _) -> CompletableFuture.supplyAsync(reportSupplier, executor));
+                PeerMethod.REPORT_ACTIVITY.getId(),
+                (_, request) -> CompletableFuture.supplyAsync(() -> handler.apply(request), executor));
     }
 
     /** Asks {@code peer}, which may be this node, for its report. The future completes on an event loop thread. */
-    public CompletableFuture<ByteString> fetchActivityReport(NodeRecord peer, Duration timeout) {
-        return node.peers().callPeer(peer, PeerMethod.REPORT_ACTIVITY, ByteString.EMPTY, timeout);
+    public CompletableFuture<ByteString> fetchActivityReport(NodeRecord peer, ByteString request, Duration timeout) {
+        return node.peers().callPeer(peer, PeerMethod.REPORT_ACTIVITY, request, timeout);
     }
 
     /** Answers {@link #cancelPeerSession} with {@code handler}, which may block. */

@@ -15,6 +15,7 @@ import java.util.TreeMap;
  *     of the kinds that clients send
  * @param recoveryCause why the node is recovering, or an empty string
  * @param supportedFormatVersion the highest cluster format version that its release supports
+ * @param isFull whether it has less than its reserve free, and so refuses blobs
  */
 public record StorageNodeStatus(
         State state,
@@ -23,7 +24,8 @@ public record StorageNodeStatus(
         long usableBytes,
         Map<String, Long> counters,
         String recoveryCause,
-        int supportedFormatVersion) {
+        int supportedFormatVersion,
+        boolean isFull) {
     public enum State {
         /** The node is waiting for its peers, copying records or blobs from them, or verifying its disk. */
         RECOVERING,
@@ -38,7 +40,8 @@ public record StorageNodeStatus(
                 status.getUsableBytes(),
                 new TreeMap<>(status.getCountersMap()),
                 status.getRecoveryCause(),
-                Math.max(status.getSupportedFormatVersion(), ClusterFormat.INITIAL_VERSION));
+                Math.max(status.getSupportedFormatVersion(), ClusterFormat.INITIAL_VERSION),
+                status.getFull());
     }
 
     public long getCounter(String name) {

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -218,10 +220,13 @@ public final class TestCluster implements AutoCloseable {
 
     public String readPage(String nodeId, String path) throws IOException {
         LocalNode node = readLayout().getNode(nodeId);
-        try (InputStream page = URI.create("http://" + node.host() + ":" + node.httpPort() + path)
+        URLConnection connection = URI.create("http://" + node.host() + ":" + node.httpPort() + path)
                 .toURL()
-                .openConnection(Proxy.NO_PROXY)
-                .getInputStream()) {
+                .openConnection(Proxy.NO_PROXY);
+        String login = readLayout().user() + ":" + readLayout().password();
+        connection.setRequestProperty(
+                "Authorization", "Basic " + Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8)));
+        try (InputStream page = connection.getInputStream()) {
             return new String(page.readAllBytes(), StandardCharsets.UTF_8);
         }
     }

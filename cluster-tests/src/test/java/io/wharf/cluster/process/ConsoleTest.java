@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.server.console.ConsoleHandler;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -208,6 +210,73 @@ class ConsoleTest {
     }
 
     @Test
+    void scriptKeepsThePageTruthful() throws Exception {
+        awaitText("All nodes serve.");
+        Programs.runProgram(
+                        List.of(Programs.getToolProgram("WHARF_NODE_BIN", "node"), "src/test/clients/console.test.mjs"),
+                        Map.of(
+                                "CONSOLE_URL",
+                                createRequest("ingest-0", "/", "").build().uri().toString(),
+                                "CONSOLE_LOGIN",
+                                adminLogin),
+                        "")
+                .getCheckedOutput();
+    }
+
+    @Test
+    void recordsLoginsButNoStatementsOfTheServerAsARole() throws Exception {
+        cluster.executeSql("ingest-0", "CREATE USER aaron SUPERUSER PASSWORD 'secret'");
+        cluster.executeSql(
+                "ingest-0",
+                "CREATE SUBSCRIPTION idle CONNECTION 'host=127.0.0.1 user=u' PUBLICATION p WITH (connect = false, slot_name = NONE)");
+        assertThat(readStatusCode(createRequest("ingest-0", "/subscriptions", adminLogin)))
+                .isEqualTo(200);
+        assertThat(readStatusCode(createRequest("ingest-0", "/", "aaron:wrong")))
+                .isEqualTo(401);
+
+        assertThat(cluster.runPsql(
+                        "ingest-0", "SELECT kind, error_code, query FROM wharf_query_history WHERE usename = 'aaron'"))
+                .isEqualTo("login|28P01|127.0.0.1\n");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 4)
+    void showsADrainingNodeAndThenItsStop() throws Exception {
+        cluster.runWharf("cluster", "add-node", "etl");
+        try (Connection connection = cluster.openConnection("etl-1")) {
+            awaitText("etl-1 up", "All nodes serve.");
+            TestCluster.executeSql(connection, "BEGIN; SELECT 1");
+            cluster.startDraining("etl-1");
+            awaitText("etl-1 draining", "etl-1 cannot serve: it is shutting down");
+        }
+        cluster.runWharf("cluster", "remove-node", "etl-1");
+        awaitText("All nodes serve.");
+        cluster.startDraining("etl-0");
+        awaitText("etl-0 was stopped. Group etl has no other running node", "start-node etl-0");
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        cluster.readNodeStatus("etl-0").get("state").asText().equals("down"));
+        cluster.startNode("etl-0");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 3)
+    void showsAnEvictedNodeThatIsPausedAsUnresponsive() throws Exception {
+        cluster.pauseNode("etl-0");
+        try {
+            assertThat(cluster.tryWharf("cluster", "start-node", "etl-0").errors())
+                    .contains("is running, but has not answered");
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.runPsql("ingest-0", "SELECT state FROM wharf_nodes WHERE node_id = 'etl-0'")
+                            .equals("evicted\n"));
+            awaitText("etl-0 cannot serve: its process does not answer");
+        } finally {
+            cluster.resumeNode("etl-0");
+        }
+        awaitText("All nodes serve.");
+    }
+
+    @Test
     @Order(Integer.MAX_VALUE - 2)
     void showsFailedNodesAndTheNewOwner() throws Exception {
         cluster.executeSql("etl-0", "CREATE DATABASE \"<b>sales\"");
@@ -220,16 +289,17 @@ class ConsoleTest {
                 "Redundancy is reduced",
                 "start-node storage-2",
                 "etl-0 cannot serve: its process is not running");
+        cluster.executeSql("ingest-0", "REVOKE USAGE ON COMPUTE GROUP etl FROM PUBLIC");
+        assertThat(readPage(ANALYST_LOGIN)).doesNotContain("etl-0", "storage-2", "All nodes serve.");
     }
 
     @Test
     @Order(Integer.MAX_VALUE - 1)
-    void showsARemovedNodeOnlyAsTheLastOfItsGroup() throws Exception {
+    void omitsTheRemovedLastNodeOfAGroup() throws Exception {
         cluster.runWharf("cluster", "remove-node", "etl-0");
         await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(readPage(adminLogin))
-                        .doesNotContain("group-etl", "etl-0 cannot serve")
-                        .contains("etl-0 was stopped or removed. Group etl has no other running node"));
+                .untilAsserted(
+                        () -> assertThat(readPage(adminLogin)).doesNotContain("group-etl", "etl-0", "Group etl"));
     }
 
     @Test

@@ -38,6 +38,11 @@ class FullStorageTest {
             assertDiskFull(cluster, "etl-0", SMALL_INSERT);
             assertDiskFull(cluster, "ingest-0", SMALL_INSERT);
             assertThat(countEvents(cluster)).isEqualTo(1);
+            assertThat(cluster.readPage("storage-0", "/health")).contains("storage.reserved_mb");
+            await().atMost(Duration.ofSeconds(60)).untilAsserted(() -> {
+                assertThat(cluster.runWharf("cluster", "status")).contains("storage-0 is full");
+                assertThat(cluster.readPage("etl-0", "/")).contains("storage-0 is full");
+            });
 
             cluster.killNode("ingest-0");
             await("takeover").atMost(Duration.ofSeconds(30)).until(() -> isOwnedByEtl(cluster));

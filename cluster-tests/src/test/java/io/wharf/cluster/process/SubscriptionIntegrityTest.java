@@ -445,6 +445,16 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
+    void showsAGrowingLagInTheConsoleDuringALongTransaction() throws Exception {
+        subscribeToOrders("id int");
+        executeOnTarget("ALTER TABLE orders ADD CHECK (pg_sleep(id)::text = '')");
+        executeOnSource("INSERT INTO orders VALUES (600)");
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(cluster.readPage(NODE_ID, "/subscriptions"))
+                        .containsPattern(">" + databaseName + "<.*\"Lag\"[^>]*>[1-9][0-9]+ s<.*\"sql\"></td>"));
+    }
+
+    @Test
     void leavesTheSlotOfAnotherClusterAlone() throws Exception {
         subscribeToOrders("id int");
         String copyName = databaseName + "_copy";

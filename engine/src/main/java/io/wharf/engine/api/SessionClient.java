@@ -30,6 +30,11 @@ public interface SessionClient {
         return false;
     }
 
+    /** Returns whether the session's statements are its user's. Otherwise the server has chosen that user, and records no history. */
+    default boolean actsForUser() {
+        return true;
+    }
+
     /** Reports the value of a setting that the protocol tracks, such as {@code TimeZone}. */
     void reportSetting(String name, String value);
 

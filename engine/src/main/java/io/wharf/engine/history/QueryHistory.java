@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -82,14 +83,28 @@ public final class QueryHistory implements AutoCloseable {
         (key.kind() == HistoryEntry.Kind.STATEMENT ? statements : audit).addEntry(key, usage);
     }
 
-    /** Returns the rows of {@code wharf_query_history} that ended within {@code window}, and whose role {@code viewer} acts as. */
+    /** Like {@link #reduceRows}, but returns all rows. Throws 54000 if they would not fit the heap. */
     public List<Map<String, Object>> listRows(Principal viewer, Duration window) {
+        List<Map<String, Object>> rows = reduceRows(
+                viewer, window, stream -> stream.limit(MAX_ROW_COUNT + 1).toList());
+        if (rows.size() > MAX_ROW_COUNT) {
+            throw new WharfException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the query history of %d hours has more than %d rows"
+                                    .formatted(window.toHours(), MAX_ROW_COUNT))
+                    .withHint("Lower query_history_hours, or use a node with a larger heap.");
+        }
+        return rows;
+    }
+
+    /** Streams the rows of {@code wharf_query_history} that ended within {@code window}, and whose role {@code viewer} acts as. */
+    public <T> T reduceRows(Principal viewer, Duration window, Function<Stream<Map<String, Object>>, T> reduction) {
         flushEntries(true);
         Instant start = toInstant(clock.readTime().getEarliestMicros()).minus(window);
         long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, start);
         readLock.lock();
         try {
-            List<Map<String, Object>> rows = store
+            return reduction.apply(store
                     .listAllObjects(
                             HistorySegment.KEY_PREFIX,
                             HistorySegment.formatKeyPrefix(start.minus(HistorySegment.MAX_DURATION)))
@@ -104,17 +119,7 @@ public final class QueryHistory implements AutoCloseable {
                     .flatMap(segment -> segment.entries().stream()
                             .filter(entry -> entry.usage().endMicros() >= startMicros
                                     && viewer.actsAsRoleId(entry.key().roleId()))
-                            .map(segment::describeEntry))
-                    .limit(MAX_ROW_COUNT + 1)
-                    .toList();
-            if (rows.size() > MAX_ROW_COUNT) {
-                throw new WharfException(
-                                SqlState.PROGRAM_LIMIT_EXCEEDED,
-                                "the query history of %d hours has more than %d rows"
-                                        .formatted(window.toHours(), MAX_ROW_COUNT))
-                        .withHint("Lower query_history_hours, or use a node with a larger heap.");
-            }
-            return rows;
+                            .map(segment::describeEntry)));
         } finally {
             readLock.unlock();
         }

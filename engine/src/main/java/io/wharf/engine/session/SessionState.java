@@ -199,9 +199,13 @@ final class SessionState implements TransactionManager.Listener {
         return statements;
     }
 
-    /** A definition or a slow statement has an entry of its own. */
+    boolean hasHistory() {
+        return !isReplay() && client.actsForUser();
+    }
+
+    /** A definition or a slow statement has an entry of its own. Any other statement that admission has refused has none. */
     void recordStatement(String text, boolean isDefinition, @Nullable SqlState error, HistoryEntry.Usage usage) {
-        if (isReplay()) {
+        if (!hasHistory() || (error == SqlState.INSUFFICIENT_RESOURCES && !isDefinition)) {
             return;
         }
         services.queryHistory()

@@ -128,7 +128,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
             if (!failed && errorState == null) {
                 session.services.recurringQueries().recordRun(session, this);
             }
-            if (session.isReplay()) {
+            if (!session.hasHistory()) {
                 return;
             }
             Command command = statement.getLastPlan().getCommand();

@@ -8,6 +8,7 @@ import io.wharf.common.FormatFeature;
 import io.wharf.engine.Engine;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.pgwire.ProtocolServer;
+import io.wharf.server.node.NodeRuntime;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Samples this node's {@link StatementMetrics} once a window, and reports its recent activity to any node that asks.
@@ -33,7 +35,7 @@ public final class ActivityRecorder implements AutoCloseable {
             Thread.ofPlatform().name("activity-recorder").daemon().factory());
     private StatementCounts previousTotals = StatementCounts.ZERO;
 
-    public ActivityRecorder(Engine engine, ProtocolServer server, CommitService commits, int httpPort) {
+    public ActivityRecorder(Engine engine, ProtocolServer server, CommitService commits, NodeRuntime runtime) {
         this.engine = engine;
         this.server = server;
         // Windows end at multiples of their length on the wall clock, so that those of a group's nodes can be added.
@@ -43,10 +45,13 @@ public final class ActivityRecorder implements AutoCloseable {
                 windowMillis - System.currentTimeMillis() % windowMillis,
                 windowMillis,
                 TimeUnit.MILLISECONDS);
-        commits.serveActivityReport(() -> createReport(
+        commits.serveActivityReport(request -> createReport(
                         commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.CONSOLE_PORTS)
-                                ? httpPort
-                                : 0)
+                                ? runtime.getHttpPort()
+                                : 0,
+                        request.equals(NodeReport.HEALTH_REQUEST)
+                                ? new NodeReport.Health(runtime.getState(), runtime.getCause())
+                                : null)
                 .encodeReport());
     }
 
@@ -61,7 +66,7 @@ public final class ActivityRecorder implements AutoCloseable {
         previousTotals = totals;
     }
 
-    private synchronized NodeReport createReport(int httpPort) {
+    private synchronized NodeReport createReport(int httpPort, NodeReport.@Nullable Health health) {
         return new NodeReport(
                 server.getSessionCount(),
                 ProcessHandle.current()
@@ -72,7 +77,8 @@ public final class ActivityRecorder implements AutoCloseable {
                 StatementCounts.readProcessTotals(),
                 List.copyOf(windows).reversed(),
                 selectLongestStatements(engine.listRunningStatements()),
-                httpPort);
+                httpPort,
+                health);
     }
 
     /** The limit applies to each user, because the rendering node filters by user. */

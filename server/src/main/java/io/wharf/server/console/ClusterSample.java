@@ -3,6 +3,7 @@ package io.wharf.server.console;
 import com.google.common.collect.Maps;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.NodeRemovals;
 import io.wharf.catalog.SplitStore;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
@@ -10,6 +11,7 @@ import io.wharf.server.node.NodeState;
 import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.protocol.Witnesses;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,11 +19,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,7 +39,8 @@ record ClusterSample(
         Instant time,
         Topology topology,
         Map<String, NodeReport> reports,
-        Map<Integer, Optional<StorageNodeStatus>> storageNodes) {
+        Map<Integer, Optional<StorageNodeStatus>> storageNodes,
+        Set<String> removedNodeIds) {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** Asks all nodes at once, so that dead or paused nodes cost one timeout together. */
@@ -45,7 +50,7 @@ record ClusterSample(
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<CompletableFuture<Void>> calls = topology.nodes().values().stream()
                     .filter(NodeRecord::isUp)
-                    .map(node -> commits.fetchActivityReport(node, TIMEOUT)
+                    .map(node -> commits.fetchActivityReport(node, NodeReport.HEALTH_REQUEST, TIMEOUT)
                             .thenAcceptAsync(
                                     payload -> reports.put(node.getNodeId(), NodeReport.parseReport(payload)), threads)
                             .exceptionally(_ -> null))
@@ -67,15 +72,38 @@ record ClusterSample(
                     Instant.now(),
                     topology,
                     reports,
-                    new TreeMap<>(Maps.transformValues(storageCalls, CompletableFuture::join)));
+                    new TreeMap<>(Maps.transformValues(storageCalls, CompletableFuture::join)),
+                    listRemovedNodeIds(commits, topology));
+        }
+    }
+
+    /** The topology keeps the last node of a group. It counts as stopped while storage is unavailable. */
+    private static Set<String> listRemovedNodeIds(CommitService commits, Topology topology) {
+        NodeRemovals removals = new NodeRemovals(commits.getEnvironment().store());
+        try {
+            return topology.nodes().values().stream()
+                    .filter(node -> node.state() == NodeRecord.State.STOPPED
+                            && !topology.hasGroupPeer(node)
+                            && removals.isRemoved(node))
+                    .map(NodeRecord::getNodeId)
+                    .collect(Collectors.toSet());
+        } catch (StoreUnavailableException _) {
+            return Set.of();
         }
     }
 
     NodeState getNodeState(String nodeId) {
-        if (reports.containsKey(nodeId)) {
-            return NodeState.UP;
+        NodeReport report = reports.get(nodeId);
+        if (report != null) {
+            return report.health() == null ? NodeState.UP : report.health().state();
         }
         NodeRecord node = topology.nodes().get(nodeId);
-        return node != null && node.isUp() ? NodeState.UNRESPONSIVE : NodeState.DOWN;
+        return node != null && node.mayBeRunning() ? NodeState.UNRESPONSIVE : NodeState.DOWN;
+    }
+
+    /** Returns why the node declines work, or an empty string. */
+    String getCause(String nodeId) {
+        NodeReport report = reports.get(nodeId);
+        return report == null || report.health() == null ? "" : report.health().cause();
     }
 }

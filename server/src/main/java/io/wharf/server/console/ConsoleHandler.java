@@ -89,14 +89,12 @@ public final class ConsoleHandler implements HttpHandler {
     }
 
     private void sendPage(HttpExchange exchange) throws IOException {
-        Optional<Principal> viewer =
-                authenticateViewer(exchange.getRequestHeaders().getFirst("Authorization"));
+        Optional<Principal> viewer = authenticateViewer(exchange);
         if (viewer.isEmpty()) {
             exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Wharf\", charset=\"UTF-8\"");
             sendError(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, "log in with the name and password of a role");
             return;
         }
-        viewer.get().requireGroupUsage(groupName);
         if (isCatalogRequest(exchange)) {
             icebergCatalog.serveRequest(exchange, viewer.get());
             return;
@@ -106,7 +104,8 @@ public final class ConsoleHandler implements HttpHandler {
         String path = exchange.getRequestURI().getPath();
         String content = switch (path) {
             case "/history" ->
-                TablesPage.createForHistory(engine.getQueryHistory().listRows(viewer.get(), TablesPage.HISTORY_WINDOW))
+                engine.getQueryHistory()
+                        .reduceRows(viewer.get(), TablesPage.HISTORY_WINDOW, TablesPage::createForHistory)
                         .renderHtml();
             case "/subscriptions" ->
                 TablesPage.createForSubscriptions(subscriptions.listAllSubscriptions(visibility))
@@ -118,7 +117,8 @@ public final class ConsoleHandler implements HttpHandler {
         MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/html", html);
     }
 
-    private Optional<Principal> authenticateViewer(@Nullable String header) {
+    private Optional<Principal> authenticateViewer(HttpExchange exchange) {
+        String header = exchange.getRequestHeaders().getFirst("Authorization");
         if (header == null || !header.regionMatches(true, 0, BASIC_SCHEME, 0, BASIC_SCHEME.length())) {
             return Optional.empty();
         }
@@ -127,7 +127,26 @@ public final class ConsoleHandler implements HttpHandler {
             return Optional.empty();
         }
         String[] credentials = new String(BaseEncoding.base64().decode(token), StandardCharsets.UTF_8).split(":", 2);
-        return credentials.length == 2 ? engine.authenticateUser(credentials[0], credentials[1]) : Optional.empty();
+        return credentials.length == 2
+                ? attemptLogin(
+                        credentials[0],
+                        credentials[1],
+                        exchange.getRemoteAddress().getAddress().getHostAddress())
+                : Optional.empty();
+    }
+
+    /** Records the outcome in the query history. Throws 42501 if the role may not use this node's group. */
+    private Optional<Principal> attemptLogin(String userName, String password, String clientAddress) {
+        String recordedName = userName.replace('\0', '\uFFFD');
+        try {
+            Optional<Principal> viewer = engine.authenticateUser(userName, password);
+            viewer.ifPresent(principal -> principal.requireGroupUsage(groupName));
+            engine.recordLogin(recordedName, "", clientAddress, viewer.isPresent() ? null : SqlState.INVALID_PASSWORD);
+            return viewer;
+        } catch (WharfException error) {
+            engine.recordLogin(recordedName, "", clientAddress, error.getSqlState());
+            throw error;
+        }
     }
 
     private static boolean isCatalogRequest(HttpExchange exchange) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The values of the console's template, which escapes all of them. */
 record ConsolePage(
@@ -32,9 +33,10 @@ record ConsolePage(
 
     record TimeTick(long x, String label) {}
 
-    record DatabaseRow(DatabaseRecord database, NodeState ownerState) {}
+    /** {@code ownerState} is null if the viewer may not see the owner's group. */
+    record DatabaseRow(DatabaseRecord database, @Nullable NodeState ownerState) {}
 
-    record StorageRow(int index, NodeState state, String freeSpace, String excludedNodes) {
+    record StorageRow(int index, NodeState state, String freeSpace, String excludedNodes, boolean isFull) {
         String name() {
             int witnessIndex = index - Witnesses.getNodeIndex(0);
             return witnessIndex < 0 ? "storage-" + index : witnessIndex == 0 ? "witness" : "witness-" + witnessIndex;
@@ -60,11 +62,11 @@ record ConsolePage(
         List<StorageRow> storageNodes = sample.storageNodes().entrySet().stream()
                 .map(node -> node.getValue()
                         .map(status -> describeStorageNode(node.getKey(), status))
-                        .orElseGet(() -> new StorageRow(node.getKey(), NodeState.UNRESPONSIVE, "", "")))
+                        .orElseGet(() -> new StorageRow(node.getKey(), NodeState.UNRESPONSIVE, "", "", false)))
                 .toList();
         return new ConsolePage(
                 listTimeTicks(sample.time(), minuteCount),
-                ClusterProblems.listProblems(sample, storageNodes),
+                ClusterProblems.listProblems(sample, storageNodes, visibility),
                 nodeIdsByGroup.entrySet().stream()
                         .map(group -> GroupPanel.createPanel(
                                 group.getKey(), group.getValue(), sample, minuteCount * GroupPanel.WINDOWS_PER_MINUTE))
@@ -73,7 +75,10 @@ record ConsolePage(
                         .filter(visibility::showsDatabase)
                         .sorted(Comparator.comparing(DatabaseRecord::name))
                         .map(database -> new DatabaseRow(
-                                database, sample.getNodeState(database.lease().nodeId())))
+                                database,
+                                visibility.showsNodes(database.lease().groupName())
+                                        ? sample.getNodeState(database.lease().nodeId())
+                                        : null))
                         .toList(),
                 viewer.isSuperuser(),
                 storageNodes,
@@ -89,7 +94,8 @@ record ConsolePage(
                 index,
                 NodeState.convertStorageState(status.state()),
                 GroupPanel.formatNumber(status.usableBytes() / 1e9) + " GB",
-                status.excludedNodes().stream().map(peer -> "storage-" + peer).collect(Collectors.joining(", ")));
+                status.excludedNodes().stream().map(peer -> "storage-" + peer).collect(Collectors.joining(", ")),
+                status.isFull());
     }
 
     private static List<StatementRow> listStatements(ClusterSample sample, Principal viewer) {

@@ -5,7 +5,6 @@ import com.samskivert.mustache.Template;
 import io.wharf.data.Interval;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,47 +15,35 @@ import org.jspecify.annotations.Nullable;
 /** The pages of the query history and the subscriptions, which show rows of their system views. */
 record TablesPage(List<Table> tables) {
     static final Duration HISTORY_WINDOW = Duration.ofHours(1);
-    private static final int MAX_ROW_COUNT = 20;
     private static final Template TEMPLATE = ConsoleFrame.compileTemplate("tables.html");
 
     record Table(String title, List<String> labels, List<List<Cell>> rows) {}
 
     record Cell(String label, String style, String text) {}
 
-    static TablesPage createForHistory(List<Map<String, Object>> rows) {
-        Comparator<Map<String, Object>> byDuration =
-                Comparator.comparingDouble(row -> -(Double) row.getOrDefault("total_ms", 0.0));
-        Comparator<Map<String, Object>> byRecency =
-                Comparator.comparingLong(row -> -(Long) row.getOrDefault("last_end", 0L));
+    static TablesPage createForHistory(Stream<Map<String, Object>> rows) {
+        HistorySummary summary = new HistorySummary();
+        rows.forEach(summary::addRow);
         String commonColumns = "last_end=Last run,group_name=Group,datname=Database,usename=User,";
         return new TablesPage(List.of(
                 createTable(
                         "Most time in the last hour",
                         commonColumns + "calls=Calls,total_ms=Total,max_ms=Longest,rows=Rows,query=Statement",
-                        rows.stream()
-                                .filter(row -> "statement".equals(row.get("kind")))
-                                .sorted(byDuration)
-                                .limit(MAX_ROW_COUNT)),
+                        summary.listCostliestStatements().stream()),
                 createTable(
                         "Recent errors",
                         commonColumns + "calls=Calls,error_code=SQLSTATE,query=Statement",
-                        rows.stream()
-                                .filter(row -> row.containsKey("error_code"))
-                                .sorted(byRecency)
-                                .limit(MAX_ROW_COUNT)),
+                        summary.listRecentErrors().stream()),
                 createTable(
                         "Recent DDL and grants",
                         commonColumns + "error_code=SQLSTATE,query=Statement",
-                        rows.stream()
-                                .filter(row -> "definition".equals(row.get("kind")))
-                                .sorted(byRecency)
-                                .limit(MAX_ROW_COUNT))));
+                        summary.listRecentDefinitions().stream())));
     }
 
     static TablesPage createForSubscriptions(List<Map<String, Object>> rows) {
         return new TablesPage(List.of(createTable(
                 "Subscriptions",
-                "datname=Database,subname=Name,subenabled=Enabled,latest_end_time=Last commit,apply_lag=Its lag,last_error=Error",
+                "datname=Database,subname=Name,subenabled=Enabled,latest_end_time=Last commit,apply_lag=Lag,last_error=Error",
                 rows.stream())));
     }
 

@@ -1,14 +1,18 @@
 package io.wharf.server.local;
 
 import io.wharf.catalog.ClusterStatus;
+import io.wharf.catalog.ClusterStore;
+import io.wharf.catalog.NodeRemovals;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
+import io.wharf.catalog.Topology;
 import io.wharf.maintenance.backup.BackupRestorer;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
 import io.wharf.server.config.PrivateFiles;
 import io.wharf.server.node.Directories;
+import io.wharf.server.node.MonitoringServer;
 import io.wharf.server.node.NodeState;
 import io.wharf.server.node.Polling;
 import io.wharf.server.node.StorageNodes;
@@ -23,12 +27,15 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and stops a cluster whose nodes are processes on this machine. */
 public final class LocalCluster {
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(20);
+
     public static final int DEFAULT_BASE_PORT = 5440;
 
     private static final Duration OWNERSHIP_TIMEOUT = Duration.ofMinutes(2);
@@ -137,11 +144,17 @@ public final class LocalCluster {
     /** A storage node counts as started while it recovers, since it may be waiting for another stopped node. */
     public void startNode(String nodeId) throws IOException {
         try (var _ = lockExistingCluster()) {
-            processes.removeSubstitutes(List.of(directory.readLayout().getNode(nodeId)));
-            new NodeLauncher(directory)
-                    .startNodes(
-                            List.of(directory.readLayout().getNode(nodeId)),
-                            Set.of(NodeState.UP, NodeState.RECOVERING));
+            LocalNode node = directory.readLayout().getNode(nodeId);
+            processes.removeSubstitutes(List.of(node));
+            if (!Polling.waitUntil(
+                    () -> processes.findProcesses(List.of(node)).isEmpty()
+                            || MonitoringServer.probeState(node.host(), node.httpPort()) != NodeState.UNRESPONSIVE,
+                    RESPONSE_TIMEOUT)) {
+                throw new UsageException(
+                        "node %s is running, but has not answered for %d s; resume its process, or end it and start the node again"
+                                .formatted(nodeId, RESPONSE_TIMEOUT.toSeconds()));
+            }
+            new NodeLauncher(directory).startNodes(List.of(node), Set.of(NodeState.UP, NodeState.RECOVERING));
         }
     }
 
@@ -245,23 +258,22 @@ public final class LocalCluster {
                     .completeInterruptedRestarts(layout.nodes().stream()
                             .filter(other -> !other.equals(node))
                             .toList());
-            boolean hasExited = processes.findProcesses(List.of(node)).isEmpty();
             processes.removeSubstitutes(List.of(node));
             processes.drainNode(node);
-            if (node.isCompute()
-                    && hasExited
-                    && !processes.findProcesses(layout.nodes()).isEmpty()) {
-                recordShutdown(nodeId);
+            if (node.isCompute() && !processes.findProcesses(layout.nodes()).isEmpty()) {
+                recordRemoval(nodeId);
             }
             directory.writeCluster(layout.removeNode(node), directory.readConfiguration());
             Directories.deleteDirectory(directory.getNodeDirectory(node).path());
         }
     }
 
-    /** Marks an evicted node whose process has exited as stopped, so that the console no longer reports it as failed. */
-    private void recordShutdown(String nodeId) throws IOException {
+    /** Marks a node whose process has exited as stopped and removed, so that the console no longer reports it as failed. */
+    private void recordRemoval(String nodeId) throws IOException {
         try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
-            var _ = connection.openCatalog().updateTopology(topology -> topology.recordExit(nodeId));
+            Topology topology = connection.openCatalog().updateTopology(current -> current.recordExit(nodeId));
+            Optional.ofNullable(topology.nodes().get(nodeId))
+                    .ifPresent(new NodeRemovals(ClusterStore.openExisting(connection.getStore()))::recordRemoval);
         }
     }
 

@@ -8,14 +8,16 @@ import io.wharf.catalog.Lease;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.server.node.MonitoringServer;
 import io.wharf.server.node.NodeState;
+import io.wharf.server.node.StorageProcess;
 import io.wharf.server.node.StoreConnection;
+import io.wharf.store.StorageNodeStatus;
 import io.wharf.store.protocol.ShardLayout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -85,7 +87,7 @@ public record StatusReport(
                                     () -> MonitoringServer.probeState(node.host(), node.httpPort()), threads));
         }
         ClusterStatus status = new ClusterStatus(List.of(), List.of(), List.of());
-        Set<Integer> excludedNodes = Set.of();
+        Map<Integer, StorageNodeStatus> storageStatuses = Map.of();
         List<String> zoneRisks = List.of();
         String databasesError = "no storage majority is available";
         List<NodeEntry> storageNodes =
@@ -94,11 +96,11 @@ public record StatusReport(
                 storageNodes.stream().filter(entry -> entry.pid != null).count();
         if (storageNodes.isEmpty() || runningCount * 2 > ShardLayout.REPLICA_COUNT) {
             try (StoreConnection connection = new StoreConnection(directory.readConfiguration())) {
-                Future<Set<Integer>> exclusions =
-                        CompletableFuture.supplyAsync(connection::fetchExcludedNodes, threads);
+                Future<Map<Integer, StorageNodeStatus>> statuses =
+                        CompletableFuture.supplyAsync(connection::fetchStorageStatuses, threads);
                 status = awaitStatus(connection, nodes, threads);
                 databasesError = null;
-                excludedNodes = exclusions.get();
+                storageStatuses = statuses.get();
                 if (zoneCount != null) {
                     List<NodeRecord> computeNodes = Lists.transform(status.nodes(), ClusterStatus.NodeStatus::node);
                     zoneRisks = CompletableFuture.supplyAsync(() -> connection.listZoneRisks(computeNodes), threads)
@@ -113,9 +115,13 @@ public record StatusReport(
             NodeEntry entry = nodes.get(index);
             NodeState state = states.get(index).get();
             // A resumed storage node considers itself up until it learns that its peers excluded it.
-            boolean excluded =
-                    state == NodeState.UP && entry.node.isStorage() && excludedNodes.contains(entry.node.parseIndex());
+            boolean excluded = state == NodeState.UP
+                    && entry.node.isStorage()
+                    && storageStatuses.values().stream()
+                            .anyMatch(peer -> peer.excludedNodes().contains(entry.node.parseIndex()));
             state = excluded ? NodeState.RECOVERING : state;
+            StorageNodeStatus storage = entry.node.isStorage() ? storageStatuses.get(entry.node.parseIndex()) : null;
+            boolean isFull = state == NodeState.UP && storage != null && storage.isFull();
             nodes.set(
                     index,
                     new NodeEntry(
@@ -123,7 +129,7 @@ public record StatusReport(
                             entry.zone,
                             entry.pid,
                             state,
-                            state.getProblem(),
+                            isFull ? StorageProcess.FULL_DISK_CAUSE : state.getProblem(),
                             findCommitRequestBytes(status, entry.node)));
         }
         return new StatusReport(
@@ -183,7 +189,10 @@ public record StatusReport(
                         Objects.toString(entry.pid, "-"))));
         nodes.stream()
                 .filter(entry -> entry.problem != null)
-                .forEach(entry -> text.append(entry.state.describeProblem(entry.node.id()))
+                .forEach(entry -> text.append(
+                                entry.state == NodeState.UP
+                                        ? "%s is full: %s.".formatted(entry.node.id(), entry.problem)
+                                        : entry.state.describeProblem(entry.node.id()))
                         .append('\n'));
         zoneRisks.forEach(risk -> text.append(risk).append('\n'));
         suspendedTasks.forEach(task -> text.append(task).append('\n'));

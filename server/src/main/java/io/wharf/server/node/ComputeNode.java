@@ -244,7 +244,7 @@ public record ComputeNode(
                         clientTls),
                 awaitsSqlPort ? SQL_PORT_TIMEOUT : Duration.ZERO));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
-        runtime.addService(new ActivityRecorder(engine, server, commits, runtime.getHttpPort()));
+        runtime.addService(new ActivityRecorder(engine, server, commits, runtime));
         ClusterSampler sampler =
                 new ClusterSampler(commits, configuration.storage().witnesses().size());
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);

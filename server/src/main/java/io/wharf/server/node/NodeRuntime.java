@@ -50,8 +50,7 @@ public final class NodeRuntime {
         meters = Metrics.globalRegistry;
         monitoringServer = monitoringAddress == null
                 ? null
-                : addService(new MonitoringServer(
-                        monitoringAddress, registry, () -> stateSupplier.get(), () -> causeSupplier.get()));
+                : addService(new MonitoringServer(monitoringAddress, registry, this::getState, this::getCause));
     }
 
     /** Creates the runtime of private nodes inside this process. The caller closes their services. */
@@ -69,8 +68,17 @@ public final class NodeRuntime {
         meters.add(registry);
     }
 
+    public NodeState getState() {
+        return stateSupplier.get();
+    }
+
+    /** Returns why the node is not up or declines work, or an empty string. */
+    public String getCause() {
+        return causeSupplier.get();
+    }
+
     /** Returns 0 if the node serves no HTTP. */
-    int getHttpPort() {
+    public int getHttpPort() {
         return monitoringServer == null ? 0 : monitoringServer.getPort();
     }
 

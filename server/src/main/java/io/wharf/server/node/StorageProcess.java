@@ -6,6 +6,7 @@ import io.wharf.common.rpc.RpcTransport;
 import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.PrivateFiles;
+import io.wharf.store.StorageNodeStatus;
 import io.wharf.store.node.StorageNode;
 import io.wharf.store.node.StorageNodeConfig;
 import io.wharf.store.protocol.Witnesses;
@@ -19,6 +20,9 @@ import java.util.Map;
 
 /** The storage node or witness with the store's node index {@code index}. */
 public record StorageProcess(Configuration configuration, int index, Path directory) {
+    public static final String FULL_DISK_CAUSE =
+            "less than storage.reserved_mb is free, so it refuses bulk writes, and soon commits. Free space, or add a storage node";
+
     /** {@code index} is a position in {@code storage.nodes}. */
     public static StorageProcess createStorageNode(Configuration configuration, int index, Path directory) {
         var _ = configuration.storage().getAddress(index);
@@ -72,7 +76,10 @@ public record StorageProcess(Configuration configuration, int index, Path direct
         FunctionCounter.builder("wharf.storage.requests", node, source ->
                         (double) source.getStatus().getCounter("client_requests"))
                 .register(runtime.getMeterRegistry());
-        runtime.setCauseSupplier(() -> node.getStatus().recoveryCause());
+        runtime.setCauseSupplier(() -> {
+            StorageNodeStatus status = node.getStatus();
+            return status.recoveryCause().isEmpty() && status.isFull() ? FULL_DISK_CAUSE : status.recoveryCause();
+        });
         runtime.markStarted(() -> NodeState.convertStorageState(node.getStatus().state()));
         if (!Witnesses.isWitness(index)) {
             runtime.deferTask(HeapPreallocator::startPreallocation);

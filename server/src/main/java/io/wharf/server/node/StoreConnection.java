@@ -15,6 +15,7 @@ import io.wharf.server.config.PrivateFiles;
 import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.ReplicatedObjectStore;
+import io.wharf.store.StorageNodeStatus;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.s3.S3Config;
 import io.wharf.store.s3.S3ObjectStore;
@@ -23,9 +24,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -170,14 +172,20 @@ public final class StoreConnection implements AutoCloseable {
 
     /** Returns the indexes of the storage nodes that a peer has excluded, among the peers that answer in time. */
     public Set<Integer> fetchExcludedNodes() {
-        if (!(store instanceof ReplicatedObjectStore replicatedStore)) {
-            return Set.of();
-        }
-        return replicatedStore.listNodes().stream()
-                .map(index -> replicatedStore.fetchNodeStatus(index, STATUS_TIMEOUT))
-                .flatMap(Optional::stream)
+        return fetchStorageStatuses().values().stream()
                 .flatMap(status -> status.excludedNodes().stream())
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the statuses of the storage nodes that answer, by index. */
+    public Map<Integer, StorageNodeStatus> fetchStorageStatuses() {
+        Map<Integer, StorageNodeStatus> statuses = new TreeMap<>();
+        if (store instanceof ReplicatedObjectStore replicatedStore) {
+            for (int index : replicatedStore.listNodes()) {
+                replicatedStore.fetchNodeStatus(index, STATUS_TIMEOUT).ifPresent(status -> statuses.put(index, status));
+            }
+        }
+        return statuses;
     }
 
     public StorageNodes getStorageNodes() {

@@ -49,12 +49,19 @@ final class LocalSession implements SessionClient, AutoCloseable {
             "replica");
 
     private final SqlSession session;
+    private final boolean actsForUser;
     private final Supplier<AccessPolicy> currentPolicy;
     private final Map<String, String> roleNamesById = new HashMap<>();
     private @Nullable String assumedRoleName;
     private Function<List<ResultColumn>, RowStream> copyInput = _ -> RowStream.of(List.of());
 
-    LocalSession(SqlService service, Supplier<AccessPolicy> currentPolicy, String userName, String databaseName) {
+    LocalSession(
+            SqlService service,
+            Supplier<AccessPolicy> currentPolicy,
+            String userName,
+            String databaseName,
+            boolean actsForUser) {
+        this.actsForUser = actsForUser;
         this.currentPolicy = currentPolicy;
         session = service.openSession(userName, databaseName, service.allocateProcessId(), SETTINGS, this);
     }
@@ -157,6 +164,11 @@ final class LocalSession implements SessionClient, AutoCloseable {
 
     private SqlSession.PreparedStatement prepareSql(String sql) {
         return session.prepareStatement(session.parseStatements(sql).getFirst(), List.of());
+    }
+
+    @Override
+    public boolean actsForUser() {
+        return actsForUser;
     }
 
     @Override

@@ -124,7 +124,8 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
                 .min(Comparator.comparing((String name) -> !name.equals(preferredName))
                         .thenComparing(Comparator.naturalOrder()))
                 .orElseThrow();
-        return new LocalSession(engine, catalog::readAccessPolicy, userName, databaseName);
+        return new LocalSession(
+                engine, catalog::readAccessPolicy, userName, databaseName, userName.equals(preferredName));
     }
 
     private void updateWorkers() {

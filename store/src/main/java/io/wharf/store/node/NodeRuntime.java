@@ -9,6 +9,7 @@ import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.Witnesses;
 import io.wharf.store.replica.DiskWatchdog;
 import io.wharf.store.replica.NodeReplicas;
 import io.wharf.store.replica.NodeRows;
@@ -36,6 +37,7 @@ final class NodeRuntime implements AutoCloseable {
     }
 
     private final NodeDirectory directory;
+    private final boolean isWitness;
     private final Environment environment;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final RocksRowStore rows;
@@ -49,6 +51,7 @@ final class NodeRuntime implements AutoCloseable {
     NodeRuntime(StorageNodeConfig config, NodeDirectory directory, Environment environment) throws IOException {
 
         this.directory = directory;
+        this.isWitness = Witnesses.isWitness(config.nodeIndex());
         this.environment = environment;
 
         PreservedFiles preservedFiles = new PreservedFiles(directory.openRecordsDirectory());
@@ -131,6 +134,7 @@ final class NodeRuntime implements AutoCloseable {
                 .setEpochMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()))
                 .setRecoveryCause(recoveryCause.orElse(""))
                 .setUsableBytes(directory.getUsableBytes())
+                .setFull(!isWitness && !directory.hasSpaceForBlobs())
                 .putAllCounters(router.getCounters());
         for (ShardState state : replicas.listStates()) {
             status.setEpoch(Math.max(status.getEpoch(), state.getEpoch()));
