@@ -15,7 +15,7 @@ A replica under about 20 s old was still accepted, because it had the current or
 So a replica that lacks an acknowledged upload has an unknown token. Concurrent uploads complete each other's replacements.
 `claim-bucket` could overwrite a node's concurrent replacement in the catalog, after which the whole cluster refused the bucket. It now writes conditionally.
 
-**Limit.** The token proves the state of a replica that applies writes in order. One that copies objects in any order, as S3 replication does, can have the token without an earlier file. Only `wharf verify` finds that.
+**Limit.** The token proves the state of a replica that applies writes in order. One that copies objects in any order, as S3 replication does, can have the token without an earlier file. Only `wharf verify` finds that, and `RecentBucketReplicaTest` is expected to fail. A check of the last file was rejected: it misses earlier ones, and one lost object would stop the whole bucket.
 
 **Cost.** Each upload makes about seven more sequential requests to the bucket, one of them a conditional write, and two writes of the catalog. Each listing or batch of deletes reads both once more. Reads of existing objects and inline commits are unchanged.
 

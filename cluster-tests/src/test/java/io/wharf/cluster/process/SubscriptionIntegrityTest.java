@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -372,6 +373,23 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         assertThat(readRows(target, "SELECT note FROM orders")).doesNotContain("later");
         executeOnTarget("ALTER TABLE markers DROP CONSTRAINT blocker");
         awaitSameRows("SELECT id, note FROM orders WHERE tenant > 1");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "no longer has that value")
+    void appliesARowThatEntersTheRowFilterBeforeAChangeOfPublications() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource("UPDATE orders SET tenant = 2 WHERE id = 1");
+        executeOnSource("CREATE PUBLICATION later FOR TABLE markers");
+        alterSubscription("ADD PUBLICATION later");
+        executeOnSource("DELETE FROM orders WHERE id = 1; INSERT INTO markers VALUES (0)");
+        alterSubscription("ENABLE");
+        String errorQuery = "SELECT last_error FROM pg_stat_subscription WHERE last_error IS NOT NULL";
+        await().atMost(TIMEOUT)
+                .until(() -> !readRows(target, errorQuery).isEmpty()
+                        || readRows(target, "TABLE markers").contains("0"));
+
+        assertThat(readRows(target, errorQuery)).isEmpty();
     }
 
     /** Leaves the subscription disabled. The rows 1 and 2 have large values, and are outside the filter. */
