@@ -11,6 +11,9 @@ A recomputed row keeps its number. A write with `RETURNING` is not distributed.
 
 A model-run tester of the fixes showed that the rows of one call of a lateral `unnest` or `generate_series` had the same number, and so the order of the join. They are now numbered after that call.
 
+A source that started from a table, as in `FROM batches, unnest(ids)`, got no numbers at all, and the manual was first changed to require `ORDER BY`. It is now numbered after the call, and the table's conditions
+move below the numbering, where they still reach indexes and guard the call. A join above a list also changed which row of a repeated key applied first, so an upsert now sorts such a source by the same numbers.
+
 **Cost.** The source is numbered on one thread. A catch-up that returns a further key runs the statement again whole.
 
 **Test.** `ReturningOrderTest`.

@@ -76,6 +76,48 @@ class ReturningOrderTest extends EngineTestBase {
 
     @ParameterizedTest
     @ValueSource(strings = {UPSERT, MERGE})
+    void returnsRowsInOrderOfArrayInTable(String template) {
+        local.execute(
+                "CREATE TABLE batches AS SELECT 1 AS n, array_to_json(ARRAY(" + KEYS + ")) AS list, ARRAY(" + KEYS
+                        + ") AS ids;"
+                        + "INSERT INTO batches VALUES (2, '{}', '{1}'); CREATE TABLE known AS SELECT generate_series(0, 300007) AS code");
+        List<String> expected = local.query(KEYS);
+        for (String source : List.of(
+                "SELECT id FROM batches, unnest(ids) id WHERE n = 1",
+                "SELECT id FROM (SELECT n, unnest(ids) AS id FROM batches) items WHERE n = 1",
+                "SELECT id FROM batches, LATERAL (SELECT id + 0 AS id FROM unnest(ids) id) items WHERE n = 1",
+                "SELECT id FROM known JOIN unnest((SELECT ids FROM batches WHERE n = 1)) id ON code = id",
+                "SELECT code AS id FROM batches CROSS JOIN json_array_elements_text(list) item JOIN known ON code = item::int WHERE json_typeof(list) = 'array'")) {
+            for (String setting : List.of("on", "off")) {
+                local.execute("BEGIN; SET LOCAL enable_local_executor = " + setting);
+                assertThat(local.query(template.replace(":source", source)).equals(expected))
+                        .as("the order of %s with enable_local_executor = %s", source, setting)
+                        .isTrue();
+                local.execute("ROLLBACK");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(id)", "(code)"})
+    void firstElementOfJoinedArrayWinsItsKey(String arbiter) {
+        local.execute("CREATE TABLE batches AS SELECT ARRAY(" + KEYS
+                + ") AS ids; CREATE TABLE known AS SELECT generate_series(0, 300007) AS code");
+        List<String> expected = local.query(
+                "SELECT DISTINCT ON (id / 1000) id FROM batches, unnest(ids) WITH ORDINALITY u (id, n) ORDER BY id / 1000, n");
+        for (String setting : List.of("on", "off")) {
+            local.execute("BEGIN; SET LOCAL enable_local_executor = " + setting);
+            local.execute(
+                    "INSERT INTO target SELECT -id / 1000, -id / 1000, id FROM batches, unnest(ids) id JOIN known ON code = id ON CONFLICT "
+                            + arbiter + " DO NOTHING");
+            assertThat(local.query("SELECT v FROM target WHERE id <= 0 ORDER BY id DESC"))
+                    .isEqualTo(expected);
+            local.execute("ROLLBACK");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {UPSERT, MERGE})
     void keepsTheOrderInACatchUp(String template) {
         remote.execute("BEGIN");
         Supplier<TestSession.Result> result = remote.executeWithheld(template.replace(":source", KEYS));
