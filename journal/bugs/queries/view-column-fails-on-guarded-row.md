@@ -4,8 +4,11 @@
 
 **Symptom.** 22P02 or 22012 despite a guard in `CASE`, `AND` or `OR`: on the general executor, if a correlated subquery reads the column, and on both, if another branch of `UNION ALL` has a constant.
 
-**Cause.** By the tester's reading, `ProjectionSplitter.isMovable` ignores the deferred columns that an assignment reads, and `UnionDeferral.staysInBranches` takes a projected constant for a stored column.
+**Cause.** `ProjectionSplitter.isMovable` ignored the fallible columns that a subquery reads, and moved no subquery into a condition. `UnionDeferral.staysInBranches` took a projected constant for a stored column.
+`JoinLowering` computed a subquery of an outer join's condition for all rows of its input, if its guard shared an expression with the other input.
 
-**Fix.** None yet. No change was tried.
+**Fix.** Such a subquery now moves, unless it may be a join key. A union's column stays in its branches only if it stems from a table. An extracted subquery keeps the guards that read its own input.
 
-**Test.** `guardsViewColumnInCorrelatedSubquery`, `guardsViewColumnInUnionWithConstant` in `SchemaKnownIssuesTest`, expected to fail.
+**Cost.** A subquery that both a condition and the select list read runs twice.
+
+**Test.** The differential script `guarded_subqueries.sql`.

@@ -63,3 +63,23 @@ SELECT id, random() < 2 OR 1 / divisor > 0, coalesce(floor(random())::int, 1 / d
 SELECT id, EXISTS (SELECT FROM entries WHERE item_id = id AND amount > 0) AND 10 / divisor > 5 FROM items;
 UPDATE items SET known = coalesce(known, (SELECT max(amount / divisor) FROM entries)) RETURNING id, known;
 DELETE FROM items WHERE CASE WHEN kind = 'number' THEN (SELECT sum(body::int) FROM entries WHERE item_id = id) > 25 END RETURNING id;
+-- A guard protects a fallible column of a view in a subquery, and in a UNION ALL beside a computed value.
+CREATE TABLE raw_lines (id int, weight_text text, quantity int, amount int);
+INSERT INTO raw_lines VALUES (1, '5', 2, 100), (2, 'n/a', 0, 50), (3, '7', 5, 100);
+CREATE TABLE weight_limits (weight int);
+INSERT INTO weight_limits VALUES (1), (6), (30);
+CREATE VIEW parsed_lines AS SELECT id, weight_text, quantity, weight_text::int AS weight, amount / quantity AS price FROM raw_lines;
+CREATE VIEW rated_lines AS SELECT id, weight_text, quantity, (SELECT count(*) FROM weight_limits l WHERE l.weight < p.weight) AS weight_class, (SELECT count(*) FROM weight_limits l WHERE l.weight = p.price) AS price_matches, EXISTS (SELECT FROM weight_limits l WHERE l.weight < p.price) AS is_expensive, (SELECT max(l.weight / quantity) FROM weight_limits l) AS unit_limit FROM parsed_lines p;
+SELECT id, weight_class FROM rated_lines WHERE weight_text ~ '^[0-9]+$' AND weight_class > 0 ORDER BY 1;
+SELECT id, CASE WHEN quantity <> 0 THEN price_matches END FROM rated_lines ORDER BY 1;
+SELECT id FROM rated_lines WHERE CASE WHEN quantity <> 0 THEN price_matches = 0 END ORDER BY 1;
+SELECT id FROM rated_lines WHERE quantity = 0 OR price_matches = 0 ORDER BY 1;
+SELECT id FROM rated_lines WHERE quantity = 0 OR is_expensive ORDER BY 1;
+SELECT id FROM rated_lines WHERE quantity = 0 OR unit_limit > 6 ORDER BY 1;
+SELECT id, weight FROM rated_lines JOIN weight_limits ON weight > id AND (quantity = 0 OR price_matches < weight) ORDER BY 1, 2;
+SELECT id, weight FROM rated_lines LEFT JOIN weight_limits ON CASE WHEN quantity <> 0 THEN weight_class = weight END ORDER BY 1, 2;
+SELECT id, weight FROM rated_lines LEFT JOIN weight_limits ON quantity = 0 OR weight_class = weight ORDER BY 1, 2;
+SELECT id, weight FROM weight_limits RIGHT JOIN raw_lines ON quantity <> 0 AND (weight = 30 OR (SELECT count(*) FROM weight_limits l WHERE l.weight < weight_text::int) = weight) ORDER BY 1, 2;
+SELECT id FROM (SELECT id, quantity, price FROM parsed_lines UNION ALL SELECT 0, 1, 5) all_lines WHERE quantity = 0 OR price > 20 ORDER BY 1;
+SELECT id FROM (SELECT id, quantity, price FROM parsed_lines UNION ALL VALUES (0, 1, 5), (9, 1, 77)) all_lines WHERE quantity = 0 OR price > 20 ORDER BY 1;
+SELECT id FROM (SELECT id, quantity, price FROM parsed_lines UNION ALL SELECT weight, 1, NULL FROM weight_limits) all_lines WHERE CASE WHEN quantity <> 0 THEN price > 20 END ORDER BY 1;

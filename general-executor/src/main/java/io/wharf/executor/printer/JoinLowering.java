@@ -6,6 +6,7 @@ import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -14,6 +15,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Rewrites the join conditions that DuckDB plans or evaluates wrongly. */
 final class JoinLowering {
@@ -94,7 +97,7 @@ final class JoinLowering {
 
     /** A subquery that reads both inputs makes the join a lateral one, with the condition as a filter. */
     private Plan lowerOuterJoin() {
-        Expression condition = extractSubqueries(join.condition());
+        Expression condition = extractSubqueries(join.condition(), List.of());
         Plan left = Plans.appendOutputs(join.left(), leftValues);
         Plan right = Plans.appendOutputs(join.right(), rightValues);
         if (!hasSubquery(condition)) {
@@ -112,8 +115,8 @@ final class JoinLowering {
                 true);
     }
 
-    /** Replaces each subquery that reads at most one input, with the expressions that guard it, by a column of that input. */
-    private Expression extractSubqueries(Expression expression) {
+    /** Replaces each subquery that reads at most one input, with the expressions that guard it, by a column of that input. Its value is needed only where all {@code guards} are TRUE. */
+    private Expression extractSubqueries(Expression expression, List<Expression> guards) {
         boolean isConditional = expression instanceof Expression.Case
                 || expression instanceof Expression.Coalesce
                 || expression instanceof Expression.And
@@ -125,10 +128,66 @@ final class JoinLowering {
             boolean readsLeft = readsInput(expression, join.left());
             if (!readsLeft || !readsInput(expression, join.right())) {
                 Symbol value = createSymbol.apply(expression.type());
-                (readsLeft ? leftValues : rightValues).add(new Plan.Assignment(value, expression));
+                (readsLeft ? leftValues : rightValues)
+                        .add(new Plan.Assignment(
+                                value, guardValue(expression, guards, readsLeft ? join.right() : join.left())));
                 return new Expression.Column(value);
             }
         }
-        return Expressions.mapOperands(expression, this::extractSubqueries);
+        return switch (expression) {
+            case Expression.Case choice -> {
+                List<Expression> reached = guards;
+                List<Expression.When> whens = new ArrayList<>();
+                for (Expression.When when : choice.whens()) {
+                    whens.add(new Expression.When(
+                            extractSubqueries(when.condition(), reached),
+                            extractSubqueries(when.result(), appendGuard(reached, when.condition()))));
+                    reached = appendGuard(reached, testDistinct(when.condition(), Expressions.TRUE));
+                }
+                yield new Expression.Case(choice.type(), whens, extractSubqueries(choice.otherwise(), reached));
+            }
+            case Expression.And(var operands) ->
+                new Expression.And(
+                        extractInOrder(operands, guards, operand -> testDistinct(operand, Expressions.FALSE)));
+            case Expression.Or(var operands) ->
+                new Expression.Or(extractInOrder(operands, guards, operand -> testDistinct(operand, Expressions.TRUE)));
+            case Expression.Coalesce(SqlType type, var operands) ->
+                new Expression.Coalesce(type, extractInOrder(operands, guards, Expression.IsNull::new));
+            default -> Expressions.mapOperands(expression, operand -> extractSubqueries(operand, guards));
+        };
+    }
+
+    /** {@code createGuard} returns the condition under which the evaluation continues after an operand. */
+    private List<Expression> extractInOrder(
+            List<Expression> operands, List<Expression> guards, UnaryOperator<Expression> createGuard) {
+        List<Expression> reached = guards;
+        List<Expression> extracted = new ArrayList<>();
+        for (Expression operand : operands) {
+            extracted.add(extractSubqueries(operand, reached));
+            reached = appendGuard(reached, createGuard.apply(operand));
+        }
+        return extracted;
+    }
+
+    /** A guard that can fail may itself depend on one that reads the other input. */
+    private static List<Expression> appendGuard(List<Expression> guards, Expression guard) {
+        return Expressions.isRepeatable(guard) && !Fallibility.mayRejectInput(guard)
+                ? Stream.concat(guards.stream(), Stream.of(guard)).toList()
+                : guards;
+    }
+
+    private static Expression testDistinct(Expression condition, Expression value) {
+        return new Expression.Comparison(ComparisonOperator.DISTINCT, condition, value);
+    }
+
+    /** Returns {@code value} under those of {@code guards} that do not read {@code otherInput}, if it can fail. */
+    private static Expression guardValue(Expression value, List<Expression> guards, Plan otherInput) {
+        List<Expression> applicable =
+                guards.stream().filter(guard -> !readsInput(guard, otherInput)).toList();
+        return applicable.isEmpty()
+                        || Expressions.getReferencedSymbols(value).isEmpty()
+                        || !Fallibility.canQueryFail(new Plan.Values(List.of(), List.of(List.of(value))))
+                ? value
+                : Expressions.guardValue(value, Expressions.combineConjuncts(applicable));
     }
 }

@@ -38,15 +38,18 @@ final class ProjectionSplitter {
         this.usage = usage;
     }
 
-    /** A subquery moves only if it divides or converts, and never into a condition, since either changes how it is joined. */
+    /** A move changes how a subquery is joined. So it moves only if it divides, converts or reads a fallible column, and never into the key of a join. */
     static boolean isMovable(Plan.Assignment assignment, SymbolUsage usage) {
         Expression value = assignment.expression();
         return Expressions.isRepeatable(value)
                 || (Determinism.isRepeatable(value)
-                        && Plans.containsNode(
-                                new Plan.Values(List.of(), List.of(List.of(value))),
-                                node -> Plans.getExpressions(node).stream().anyMatch(Fallibility::mayRejectInput))
-                        && !usage.isReadByCondition(assignment.symbol()));
+                        && (Plans.containsNode(
+                                        new Plan.Values(List.of(), List.of(List.of(value))),
+                                        node -> Plans.getExpressions(node).stream()
+                                                .anyMatch(Fallibility::mayRejectInput))
+                                || Expressions.getReferencedSymbols(value).stream()
+                                        .anyMatch(usage::hasFallibleDefinition))
+                        && !usage.isReadByJoinKey(assignment.symbol()));
     }
 
     /**

@@ -25,6 +25,7 @@ final class SymbolUsage {
     private final SymbolAllocator allocator;
     private final Set<Symbol> liveSymbols;
     private final Supplier<Set<Symbol>> conditionSymbols;
+    private final Supplier<Set<Symbol>> joinKeySymbols;
     private final Supplier<Multiset<Symbol>> guardedReads;
     private final Supplier<ExposedSymbols> exposure;
     private final Set<Symbol> createdSymbols = new HashSet<>();
@@ -33,6 +34,7 @@ final class SymbolUsage {
         allocator = SymbolAllocator.startAfter(root);
         liveSymbols = LiveSymbols.findLiveSymbols(root);
         conditionSymbols = Suppliers.memoize(() -> LiveSymbols.findConditionSymbols(root));
+        joinKeySymbols = Suppliers.memoize(() -> LiveSymbols.findJoinKeySymbols(root));
         guardedReads = Suppliers.memoize(() -> countGuardedReads(root));
         exposure = Suppliers.memoize(() -> new ExposedSymbols(root));
     }
@@ -65,6 +67,11 @@ final class SymbolUsage {
     /** Returns whether the condition of a filter or a join depends on {@code symbol}. */
     boolean isReadByCondition(Symbol symbol) {
         return conditionSymbols.get().contains(symbol);
+    }
+
+    /** Returns whether the key of a join may depend on {@code symbol}. */
+    boolean isReadByJoinKey(Symbol symbol) {
+        return joinKeySymbols.get().contains(symbol);
     }
 
     /** Returns whether so many conditions and branches read {@code symbol} that they should not each compute it. */

@@ -99,8 +99,26 @@ final class UnionDeferral {
         List<Expression> values =
                 branches.stream().map(branch -> branch.getValue(outputIndex)).toList();
         return !values.stream().allMatch(Expressions::isRepeatable)
-                || (values.stream().anyMatch(value -> LosslessCasts.stripCasts(value) instanceof Expression.Column)
+                || (branches.stream()
+                                .anyMatch(branch -> isStoredColumn(branch.getValue(outputIndex), branch.input.rows()))
                         && usage.isReadByCondition(union.outputs().get(outputIndex)));
+    }
+
+    /** Returns whether {@code value} may be a column of a table that {@code rows} passes on. */
+    private static boolean isStoredColumn(Expression value, Plan rows) {
+        if (!(LosslessCasts.stripCasts(value) instanceof Expression.Column(Symbol symbol))) {
+            return false;
+        }
+        return switch (rows) {
+            case Plan.TableScan _, Plan.CommonTableScan _, Plan.SetOperation _ -> true;
+            case Plan.Project project ->
+                project.assignments().stream()
+                        .anyMatch(assignment -> assignment.symbol().equals(symbol)
+                                && isStoredColumn(assignment.expression(), project.input()));
+            default ->
+                Plans.getInputs(rows).stream()
+                        .anyMatch(input -> input.outputs().contains(symbol) && isStoredColumn(value, input));
+        };
     }
 
     private Expression createDefinition(int outputIndex) {

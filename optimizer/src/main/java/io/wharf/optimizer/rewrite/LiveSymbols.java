@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The symbols whose values a query needs. A column that only passes through {@code SELECT *} is not among them. */
 public final class LiveSymbols {
@@ -32,11 +33,33 @@ public final class LiveSymbols {
 
     /** Returns the symbols on which the conditions of the filters and joins of {@code root} depend. */
     public static Set<Symbol> findConditionSymbols(Plan root) {
+        return findConditionSources(root, _ -> true);
+    }
+
+    /** As {@link #findConditionSymbols}, for the conjuncts that compare two columns, and so may be the keys of a join. */
+    public static Set<Symbol> findJoinKeySymbols(Plan root) {
+        return findConditionSources(
+                root,
+                conjunct -> conjunct instanceof Expression.Comparison(var _, Expression left, Expression right)
+                        && !Expressions.getReferencedSymbols(left).isEmpty()
+                        && !Expressions.getReferencedSymbols(right).isEmpty());
+    }
+
+    private static Set<Symbol> findConditionSources(Plan root, Predicate<Expression> includesConjunct) {
         LiveSymbols analysis = new LiveSymbols();
         List<Symbol> required = new ArrayList<>();
         Plans.forEachNode(root, node -> {
-            analysis.visitNode(
-                    node, node instanceof Plan.Filter || node instanceof Plan.Join ? required : new ArrayList<>());
+            if (node instanceof Plan.Filter || node instanceof Plan.Join) {
+                analysis.visitNode(
+                        Plans.mapExpressions(
+                                node,
+                                condition -> Expressions.combineConjuncts(Expressions.splitConjuncts(condition).stream()
+                                        .filter(includesConjunct)
+                                        .toList())),
+                        required);
+            } else {
+                analysis.visitNode(node, new ArrayList<>());
+            }
             if (node instanceof Plan.SetOperation) {
                 Plans.getInputs(node).forEach(input -> analysis.addAliases(node.outputs(), input.outputs()));
             }
