@@ -38,7 +38,7 @@ sqllogictest has 5.7 million records for PostgreSQL, about 8 hours at the measur
 query with all other statements, the first 5% of the `delete` and `view` files, and all of `evidence`. On each executor, of 206,702
 statements, 204,976 had the same result, 508 the same error, and 1,217 were refused (1,178 of them `CREATE UNIQUE INDEX`). There was no
 wrong answer, XX000 or crash. Each executor raised one error in an expression that PostgreSQL discards: the `CASE` above, and, locally,
-an overflow in `x` of `x BETWEEN NULL AND y`, which remains. The slowest query took 1.5 s on a machine with a load of twice its cores.
+an overflow in `x` of `x BETWEEN NULL AND y`, which was [fixed later](bugs/queries/between-with-null-bound.md). The slowest query took 1.5 s on a machine with a load of twice its cores.
 `select3.test` and `index/between/10/slt_good_0.test` also ran whole, and passed. The second is slow only because it has 10,000 queries.
 
 | Suite, executor | Same result or error | Refused | `TIED_ROWS` | `UNSPECIFIED` | `PLAN_DEPENDENT_ERROR` | `OTHER_ROWS` | `ACCEPTED` |

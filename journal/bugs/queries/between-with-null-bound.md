@@ -6,6 +6,6 @@
 
 **Cause.** PostgreSQL folds the condition to false while it plans. Wharf evaluates `x`.
 
-**Fix.** None yet. No change was tried.
+**Fix.** `NullComparisons` replaces a comparison with the constant NULL, and the part of a condition that it decides. It runs after the binder, so privileges and grouping are still checked.
 
-**Test.** `skipsOperandOfBetweenWithNullBound` in `SchemaKnownIssuesTest`, expected to fail.
+**Test.** The differential script `guards.sql`.

@@ -68,3 +68,15 @@ DELETE FROM raw_values WHERE kind = 1;
 SELECT count(*) FROM raw_values WHERE s::int > 5;
 SELECT count(*) FROM raw_values WHERE n * n > 25;
 INSERT INTO raw_kinds VALUES (0, true, 1) ON CONFLICT (kind) DO UPDATE SET kind = 7 WHERE excluded.is_number RETURNING *;
+-- A comparison with the constant NULL needs no other operand.
+CREATE TABLE factors (id int PRIMARY KEY);
+INSERT INTO factors VALUES (1), (5);
+SELECT id FROM factors WHERE id * 2147483647 BETWEEN NULL AND 5;
+SELECT id FROM factors WHERE id * 2147483647 BETWEEN 5 AND NULL;
+SELECT id FROM factors WHERE NOT id * 2147483647 NOT BETWEEN NULL AND id;
+SELECT id FROM factors WHERE id * 2147483647 BETWEEN SYMMETRIC NULL AND 5 OR id = 5;
+SELECT id FROM factors WHERE NOT (id + 1 BETWEEN NULL AND 3);
+SELECT id FROM factors WHERE (id + 1 BETWEEN NULL AND 3) IS NULL;
+SELECT a.id, b.id FROM factors a LEFT JOIN factors b ON a.id * 2147483647 BETWEEN NULL AND b.id ORDER BY 1;
+SELECT id * 2147483647 > NULL FROM factors;
+DELETE FROM factors WHERE id = 5 AND id * 2147483647 BETWEEN NULL AND 5;

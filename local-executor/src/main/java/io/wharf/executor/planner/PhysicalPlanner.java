@@ -11,6 +11,7 @@ import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.bulk.KeyJoinQuery;
 import io.wharf.executor.local.LocalExecutor;
 import io.wharf.executor.rowwise.RowByRowQuery;
+import io.wharf.optimizer.rewrite.NullComparisons;
 import io.wharf.optimizer.rewrite.OrderedJoins;
 import io.wharf.optimizer.rewrite.SideEffectColumns;
 import io.wharf.sql.plan.Plan;
@@ -73,7 +74,7 @@ public final class PhysicalPlanner implements QueryExecutor {
     }
 
     private PreparedQuery prepareBatchQuery(Plan original) {
-        Plan plan = SideEffectColumns.applyLimitsFirst(original);
+        Plan plan = SideEffectColumns.applyLimitsFirst(NullComparisons.simplifyConditions(original));
         return createQuery(plan, keyJoins == null ? null : keyJoins.compileKeyJoin(plan, withoutColumnCache(general)));
     }
 
