@@ -42,5 +42,5 @@ Random upserts, `MERGE`, `UPDATE ... FROM` and `DELETE ... USING` ran on Postgre
 tables with 12, 20,000 and 230,000 key values. The differences that were read are of three kinds:
 
 - A statement that violates two constraints may report the other one.
-- An upsert that changes a key gets 21000 if a later source row has the old key. PostgreSQL inserts that row.
+- An upsert that changes a key got 21000 if a later source row had the old key. That is [fixed](bugs/transactions/upsert-of-changed-key.md).
 - A table without `ORDER BY` is not always read in insertion order, so another row of a repeated key may come first.

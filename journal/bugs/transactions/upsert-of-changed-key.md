@@ -1,4 +1,4 @@
-# An upsert gets 21000 for a key that an earlier source row has changed (open)
+# An upsert gets 21000 for a key that an earlier source row has changed
 
 **Found by** a model-run review of the documents.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The plan joins all source rows to one snapshot, so the later row meets the old row too.
 
-**Fix.** None was built. The source would have to run in rounds, as a batch does, with its volatile values kept between them. Which row of a repeated key wins is unspecified
-for a table without `ORDER BY`, in PostgreSQL too.
+**Fix.** If `SET` may change the arbiter's key, `VacatedKeys` computes the new key first. A window finds the first source row that moves each target row, and the later ones lose their conflict. This needs no rounds,
+because a source row that meets a moved or inserted row is 21000 in PostgreSQL too.
 
-**Cost.** None.
+**Limit.** A key that changes only through a generated column is not recognized, and still gets 21000.
 
-**Test.** `WriteKnownIssuesTest.upsertInsertsAKeyThatAnEarlierSourceRowHasChanged` is expected to fail.
+**Cost.** Such an upsert of several rows is neither a point write nor a key join. It evaluates the new key and `WHERE` for the later rows too.
+
+**Test.** The differential script `row_order.sql`. `QueryKnownIssuesTest` shows the limit.

@@ -46,3 +46,21 @@ SELECT id, (SELECT e FROM jsonb_array_elements(to_jsonb(tags)) e LIMIT 1 OFFSET 
 -- A sorted lateral subquery.
 SELECT e.id, array_agg(best.id) FROM events e LEFT JOIN LATERAL (SELECT id FROM events WHERE kind = e.id ORDER BY score DESC, id LIMIT 4) best ON true WHERE e.id <= 8 GROUP BY e.id;
 SELECT array_agg(id) FROM (VALUES (3), (1), (2)) v(k), LATERAL (SELECT id FROM events WHERE kind = k ORDER BY score, id LIMIT 2) best;
+-- An upsert inserts a key that an earlier source row has changed.
+CREATE TABLE slots (id int PRIMARY KEY, value int NOT NULL);
+INSERT INTO slots VALUES (1, 1), (5, 5);
+INSERT INTO slots VALUES (1, 7), (1, 8), (1, 9) ON CONFLICT (id) DO UPDATE SET id = 2;
+INSERT INTO slots VALUES (1, 7), (2, 8) ON CONFLICT (id) DO UPDATE SET id = 2;
+INSERT INTO slots VALUES (1, 7), (1, 8) ON CONFLICT (id) DO UPDATE SET id = slots.id + 0;
+INSERT INTO slots VALUES (1, 7), (1, NULL) ON CONFLICT (id) DO UPDATE SET id = 2;
+INSERT INTO slots VALUES (1, 7), (1, 8) ON CONFLICT (id) DO UPDATE SET id = 2 RETURNING old.id, old.value, new.id, new.value;
+INSERT INTO slots VALUES (1, 7), (1, 8), (1, 3), (5, 0), (6, 6) ON CONFLICT (id) DO UPDATE SET id = slots.id + 10 WHERE excluded.value > 7 RETURNING *;
+INSERT INTO slots SELECT (n + 1) / 2, n FROM generate_series(1, 40) n ON CONFLICT (id) DO UPDATE SET id = -slots.id;
+INSERT INTO slots SELECT (n + 1) / 2, n FROM generate_series(1, 4) n ON CONFLICT (id) DO UPDATE SET id = (SELECT max(id) FROM slots s WHERE s.id < 10) + slots.id * 100;
+SELECT * FROM slots ORDER BY id;
+CREATE TABLE name_versions (id int PRIMARY KEY, name text, is_current boolean DEFAULT true);
+CREATE UNIQUE INDEX ON name_versions (lower(name)) WHERE is_current;
+INSERT INTO name_versions VALUES (1, 'a'), (2, 'b');
+INSERT INTO name_versions VALUES (3, 'A'), (4, 'a') ON CONFLICT (lower(name)) WHERE is_current DO UPDATE SET name = upper(name_versions.name);
+INSERT INTO name_versions VALUES (3, 'A'), (4, 'a'), (5, 'c') ON CONFLICT (lower(name)) WHERE is_current DO UPDATE SET is_current = false;
+SELECT * FROM name_versions ORDER BY id;

@@ -136,8 +136,6 @@ final class InsertBinder {
                 ? target.getPolicies().testExistingRow(target.listPolicyCommands(Privilege.UPDATE), oldRow)
                 : Expressions.TRUE;
         List<Expression.When> insertion = List.of(new Expression.When(isNew, Expressions.TRUE));
-        target.setNewRowTest(row ->
-                updates ? WriteTarget.selectValue(insertion, testNewRow(Privilege.UPDATE, row)) : Expressions.TRUE);
         return TablePolicies.addTest(
                 join,
                 WriteTarget.selectValue(
@@ -243,15 +241,43 @@ final class InsertBinder {
         List<Expression> oldRow = Field.referenceSymbols(scan.columns());
         boolean isByPrimaryKey = arbiter.kind() == IndexDefinition.Kind.PRIMARY_KEY;
         List<Integer> joinedKey = isByPrimaryKey ? table.primaryKey() : List.of();
-        // An unconditional DO UPDATE fails on a repeated key in any order.
-        boolean dependsOnOrder = onConflict.assignments().isEmpty() || onConflict.where() != null;
-        Expression isNew = new Expression.IsNull(WriteTarget.getAddress(scan));
-        Plan join = testConflicts(
-                joinConflicts(source, scan, arbiter, dependsOnOrder),
-                isNew,
-                proposedRow,
+        boolean updates = !onConflict.assignments().isEmpty();
+        List<Expression> assignedRow = oldRow;
+        Expression where = Expressions.TRUE;
+        if (updates) {
+            context.getRelations().recordScan(table);
+            Scope scope =
+                    outer.createChild(target.nameRow(oldRow).concatenate(target.nameRow("excluded", proposedRow)));
+            assignedRow = target.bindUpdatedRow(
+                    onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
+            target.recordUpdates(oldRow, List.of(assignedRow));
+            where = new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(onConflict.where(), "WHERE");
+        }
+        VacatedKeys vacatedKeys = new VacatedKeys(context, table, arbiter);
+        boolean mayVacateKeys =
+                vacatedKeys.mayChangeKey(oldRow, proposedRow, assignedRow) && !Plans.hasAtMostOneRow(source);
+        // An unconditional DO UPDATE that keeps the key fails on a repeated key in any order.
+        boolean dependsOnOrder = !updates || onConflict.where() != null || mayVacateKeys;
+        Expression isUnmatched = new Expression.IsNull(WriteTarget.getAddress(scan));
+        VacatedKeys.Conflicts joined = new VacatedKeys.Conflicts(
+                testConflicts(
+                        joinConflicts(source, scan, arbiter, dependsOnOrder),
+                        isUnmatched,
+                        proposedRow,
+                        oldRow,
+                        updates),
+                isUnmatched,
+                WriteTarget.getAddress(scan),
                 oldRow,
-                !onConflict.assignments().isEmpty());
+                assignedRow,
+                where);
+        VacatedKeys.Conflicts conflicts = mayVacateKeys ? vacatedKeys.removeVacatedConflicts(joined) : joined;
+        Plan join = conflicts.rows();
+        Expression isNew = conflicts.isNew();
+        target.setNewRowTest(row -> updates
+                ? WriteTarget.selectValue(
+                        List.of(new Expression.When(isNew, Expressions.TRUE)), testNewRow(Privilege.UPDATE, row))
+                : Expressions.TRUE);
         // PostgreSQL checks a proposed row even if it conflicts. The test is true unless it raises an error.
         Expression failsCheck = new Expression.Not(Checks.createTest(context, table, proposedRow));
         // PostgreSQL checks NOT NULL before it looks for a conflict, so a NULL in such a column always reaches the
@@ -298,16 +324,10 @@ final class InsertBinder {
                     keys,
                     true);
         }
-        context.getRelations().recordScan(table);
-        Scope scope = outer.createChild(target.nameRow(oldRow).concatenate(target.nameRow("excluded", proposedRow)));
-        List<Expression> updatedRow = target.bindUpdatedRow(
-                onConflict.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
-        target.recordUpdates(oldRow, List.of(updatedRow));
+        List<Expression> updatedRow = conflicts.updatedRow();
         boolean keepsKey = isByPrimaryKey && KeyAnalysis.keepsPrimaryKey(table, oldRow, updatedRow, keys);
         Plan rows = join;
         Expression writesRow = Expressions.TRUE;
-        Expression condition =
-                new ExpressionBinder(context, scope, Clause.of("WHERE")).bindCondition(onConflict.where(), "WHERE");
         List<Expression.When> decisions = new ArrayList<>();
         decisions.add(new Expression.When(Comparisons.combineAlternatives(mustInsert), Expressions.TRUE));
         if (!errorTests.isEmpty()) {
@@ -318,7 +338,7 @@ final class InsertBinder {
         } else {
             // A row that fails WHERE reaches the writer too, because it is an error if an earlier one updated its
             // target.
-            decisions.add(new Expression.When(condition, Expressions.TRUE));
+            decisions.add(new Expression.When(conflicts.condition(), Expressions.TRUE));
             Projection projection = Projection.extendInput(context, rows);
             writesRow = new Expression.Column(projection.add(WriteTarget.selectValue(decisions, Expressions.FALSE)));
             rows = projection.build();
@@ -344,7 +364,7 @@ final class InsertBinder {
                 target.skipGeneration(violation);
             }
         });
-        Expression address = WriteTarget.getAddress(scan);
+        Expression address = conflicts.address();
         if (keepsKey || KeyAnalysis.selectPrimaryKey(table, updatedRow).equals(keys.targetKeys())) {
             // In a partial row, a NULL stands for the old value. So a row that violates NOT NULL reaches the writer as
             // a new one.
@@ -379,7 +399,7 @@ final class InsertBinder {
                         List.of(new Expression.When(isRejected, Coercions.createNull(SqlType.BIGINT))), address);
             }
         }
-        RowChange change = new RowChange(rows, address, writesRow, oldRow, newRow);
+        RowChange change = new RowChange(rows, address, writesRow, conflicts.oldRow(), newRow);
         return new Operation(
                 Write.Kind.INSERT,
                 Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION,
@@ -416,7 +436,7 @@ final class InsertBinder {
     }
 
     /** Returns an expression that equals {@code value} where {@code writesRow} holds, and cannot fail on other rows. */
-    private static Expression guardValue(Expression writesRow, Expression value) {
+    static Expression guardValue(Expression writesRow, Expression value) {
         if (writesRow.equals(Expressions.TRUE)
                 || value instanceof Expression.Column
                 || value instanceof Expression.Constant
