@@ -20,3 +20,13 @@ INSERT INTO keyed SELECT n, 1 FROM amounts WHERE n IS NOT NULL;
 INSERT INTO keyed VALUES (1e18, 1), (1e40, 1) ON CONFLICT (n) DO UPDATE SET hit_count = 2;
 SELECT * FROM keyed ORDER BY n;
 SELECT sum(n), avg(n), sum(b), avg(b) FROM amounts WHERE id < 0;
+-- A rounded value of varying scale has the range of its argument.
+CREATE TABLE unrounded (id int PRIMARY KEY, value numeric);
+CREATE UNIQUE INDEX ON unrounded (round(value));
+INSERT INTO unrounded VALUES (1, 1e40 + 0.555), (2, -1e100 - 0.555), (3, 2.555), (4, NULL), (5, 1e37);
+SELECT id, round(value), trunc(value), ceil(value), floor(value), round(value, 2), trunc(value, -2) FROM unrounded ORDER BY id;
+SELECT id FROM unrounded WHERE round(value) = 1e40 + 1;
+SELECT floor(value), count(*) FROM unrounded GROUP BY 1 ORDER BY 1;
+SELECT sum(round(value, 2)), max(ceil(value)), round(avg(value), 1) FROM unrounded;
+INSERT INTO unrounded VALUES (6, 1e40 + 1.1);
+UPDATE unrounded SET value = trunc(value) WHERE id < 4 RETURNING id, value;

@@ -61,7 +61,7 @@ public final class NumericTypes {
 
     /** Returns the type of a value of {@code type} rounded to {@code scale} fractional digits, which may be negative. */
     static SqlType deriveRoundedType(SqlType type, long scale) {
-        return Math.abs(scale) > SqlType.MAX_NUMERIC_PRECISION
+        return isUnconstrained(type) || Math.abs(scale) > SqlType.MAX_NUMERIC_PRECISION
                 ? SqlType.NUMERIC
                 : createType(countIntegerDigits(type) + 1, (int) Math.max(scale, 0));
     }
