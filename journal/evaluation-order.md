@@ -104,4 +104,4 @@ CPU milliseconds of the node and its workers, on four cores of a busy machine: m
 - `SymbolAllocator` replaced fixed ranges of ids. A key join allocated after its source alone, and so reused the id of the target's key. `KeyJoinTest` caught that.
 - Setting unused columns to NULL did not fix the XX000 of a nested `LATERAL`: a removed subquery makes further symbols unused. The cause was that a summary bound outer values that no row needs. `nested_queries.grammar` showed it.
 
-**Not covered.** The limit on the size of one value counts as no error of a function, so it may depend on a hidden row.
+The size of a value counts as no error of a function. [Fences](bugs/access-control/error-depends-on-hidden-row.md) cover it, and the errors of a view's own conditions.

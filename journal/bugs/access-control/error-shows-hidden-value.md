@@ -8,7 +8,7 @@
 
 **Fix.** Unless the role may read all relations below the statement's views, `RedactingExecutor` removes the values from the errors of a running query. The SQLSTATE stays.
 
-**Limit.** The error still tells that some hidden row fails the view's own expression, and a condition that cannot fail can narrow down which one.
+**Limit.** The error still tells that some hidden row fails the view's own expression, but [not which one](error-depends-on-hidden-row.md).
 
 **Cost.** Such a role does not see the value of a visible row in these errors either.
 

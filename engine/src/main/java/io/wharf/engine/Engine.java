@@ -26,6 +26,7 @@ import io.wharf.engine.history.HistoryEntry;
 import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.LockService;
 import io.wharf.engine.session.AdministrativeSessions;
+import io.wharf.engine.session.FencingExecutor;
 import io.wharf.engine.session.NodeServices;
 import io.wharf.engine.session.RecurringQueries;
 import io.wharf.engine.session.RedactingExecutor;
@@ -79,7 +80,7 @@ public final class Engine implements SqlService, AutoCloseable {
         timer = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().name("statement-timer").daemon().factory());
         timer.setRemoveOnCancelPolicy(true);
-        QueryExecutor redactingExecutor = new RedactingExecutor(executor);
+        QueryExecutor redactingExecutor = new RedactingExecutor(new FencingExecutor(executor));
         SessionRegistry sessions = new SessionRegistry();
         services = new NodeServices(
                 options.nodeId(),

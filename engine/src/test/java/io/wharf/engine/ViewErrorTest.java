@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.wharf.common.WharfException;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +44,64 @@ class ViewErrorTest extends EngineTestBase {
         }
         local.execute("GRANT SELECT ON facts TO " + readerName);
         assertThat(formatError(catchError(reader, STATEMENTS.getFirst()))).contains("secret");
+    }
+
+    /** Only the hidden row 1 fails each condition, or is the only one that reaches it. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "content::int > 0",
+                "10 / (id - 1) > 0",
+                "(3 - id) * 2000000000 > 0",
+                "EXISTS (SELECT FROM generate_series(1, 3) n WHERE n < content::int)",
+                "id + id % 2 = current_setting('app.tenant')::int",
+                "length(content) = nullif(current_setting('app.tenant'), '')::int"
+            })
+    void errorDoesNotDependOnTheReadersCondition(String condition) {
+        TestSession reader = createContracts(condition);
+        reader.execute("SET app.tenant = 'none'");
+        for (String setting : List.of("on", "off")) {
+            reader.execute("SET enable_local_executor = " + setting);
+            for (String template : List.of(
+                    "SELECT id FROM priced WHERE id = %d",
+                    "SELECT FROM (VALUES (%d)) probe (id) JOIN priced USING (id)",
+                    "SELECT id FROM priced WHERE id >= %d ORDER BY id LIMIT 1",
+                    "SELECT id FROM contracts WHERE id = %d",
+                    "DELETE FROM contracts WHERE id = %d")) {
+                assertThat(catchError(reader, template.formatted(3)))
+                        .as("%s with enable_local_executor = %s", template, setting)
+                        .hasFieldOrPropertyWithValue(
+                                "sqlState",
+                                catchError(reader, template.formatted(1)).getSqlState());
+            }
+        }
+        assertThat(local.query("SET app.tenant = '2'; SELECT id FROM priced WHERE id = 2"))
+                .containsExactly("2");
+    }
+
+    @Test
+    void buildsNoLargeValueFromHiddenRow() {
+        TestSession reader = createContracts("id IN (SELECT id + 1 FROM accounts WHERE id > 0)");
+        local.execute("INSERT INTO contracts SELECT n, 'secret' FROM generate_series(-4000, 0) n");
+        reader.execute("SET enable_local_executor = off; SET statement_timeout = '60s'");
+        for (String relation : List.of("priced", "contracts")) {
+            assertThat(reader.query(
+                            "SELECT id FROM %s WHERE length(upper(CASE WHEN content = 'secret' THEN content%s END)) > 0"
+                                    .formatted(relation, (" || '" + "x".repeat(1 << 20) + "'").repeat(8))))
+                    .isEmpty();
+        }
+    }
+
+    /** Returns a session whose user sees the rows of {@code contracts} that satisfy {@code condition}, through a policy and through the view {@code priced}. */
+    private TestSession createContracts(String condition) {
+        String readerName = "reader_of_" + databaseName;
+        local.execute("CREATE USER " + readerName);
+        local.execute("""
+                CREATE TABLE contracts (id int PRIMARY KEY, content text); INSERT INTO contracts VALUES (1, 'secret'), (2, '20');
+                CREATE VIEW priced AS SELECT * FROM contracts WHERE %1$s;
+                ALTER TABLE contracts ENABLE ROW LEVEL SECURITY; CREATE POLICY is_priced ON contracts USING (%1$s);
+                GRANT ALL ON priced, contracts, accounts TO %2$s""".formatted(condition, readerName));
+        return openSession(0, readerName);
     }
 
     private static WharfException catchError(TestSession session, String sql) {

@@ -177,31 +177,43 @@ class QueryKnownIssuesTest {
                 .isEqualTo("1" + "0".repeat(40));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"round", "trunc", "ceil", "floor"})
-    @KnownIssue(failurePattern = "overflow|out of range")
-    void roundsNumericOfMoreThan38Digits(String functionName) throws SQLException {
-        assertThat(queryValue("SELECT %s(('1e' || n)::numeric) FROM generate_series(40, 40) n".formatted(functionName)))
-                .isEqualTo("1" + "0".repeat(40));
-    }
-
     @Test
-    @KnownIssue(failurePattern = "invalid input syntax for type integer")
-    void errorOfAViewDoesNotDependOnTheReadersCondition() throws SQLException {
+    @KnownIssue(failurePattern = "regular expression")
+    void errorOfAViewsPatternDoesNotDependOnTheReadersCondition() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {
+            statement.execute("CREATE ROLE prober");
             statement.execute("""
-                    CREATE ROLE prober; CREATE TABLE contracts (id int PRIMARY KEY, content text); INSERT INTO contracts VALUES (1, 'secret'), (2, '20');
-                    CREATE VIEW priced AS SELECT id FROM contracts WHERE content::int > 0; GRANT SELECT ON priced TO prober""");
+                    CREATE TABLE routes (id int PRIMARY KEY, pattern text); INSERT INTO routes VALUES (1, '('), (2, 'a');
+                    CREATE VIEW matched AS SELECT id FROM routes WHERE 'a' ~ pattern; GRANT SELECT ON matched TO prober""");
             statement.execute("SET ROLE prober");
             try {
-                statement.execute("SELECT id FROM priced WHERE id = 3");
+                statement.execute("SELECT id FROM matched WHERE id = 3");
             } catch (SQLException _) {
                 // An error for a key that no row has tells nothing about the hidden row.
                 return;
             }
-            statement.execute("SELECT id FROM priced WHERE id = 1");
+            statement.execute("SELECT id FROM matched WHERE id = 1");
         }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "cannot affect row a second time")
+    void upsertInsertsAGeneratedKeyThatAnEarlierSourceRowHasChanged() throws SQLException {
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE slots (n int, code int GENERATED ALWAYS AS (2 * n) STORED UNIQUE); INSERT INTO slots VALUES (1);
+                INSERT INTO slots VALUES (1), (1) ON CONFLICT (code) DO UPDATE SET n = 2""");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "violates foreign key constraint")
+    void deferredKeyKeepsAnOldOrphanThatWasUpdatedWithANewOne() throws SQLException {
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE regions (id int PRIMARY KEY); CREATE TABLE depots (id int, region_id int); INSERT INTO depots VALUES (1, 99);
+                ALTER TABLE depots ADD FOREIGN KEY (region_id) REFERENCES regions INITIALLY DEFERRED NOT VALID""");
+        cluster.executeSql(
+                "ingest-0",
+                "BEGIN; INSERT INTO depots VALUES (2, 99); UPDATE depots SET id = -id; DELETE FROM depots WHERE id = -2; COMMIT");
     }
 
     @Test

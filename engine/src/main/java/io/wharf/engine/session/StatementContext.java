@@ -85,6 +85,7 @@ final class StatementContext implements SessionContext {
     private volatile boolean mayCallLockFunctions;
 
     private volatile BooleanSupplier canReadViewSources = () -> true;
+    private volatile boolean hasRowSecurity;
 
     StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
         this.cancellation = cancellation;
@@ -131,6 +132,7 @@ final class StatementContext implements SessionContext {
 
     void setBoundStatement(BoundStatement statement) {
         isQuery = statement.command() instanceof Command.Query;
+        hasRowSecurity = statement.uses().hidesRows();
         mayCallLockFunctions = isQuery && statement.readTableIds().isEmpty();
     }
 
@@ -140,6 +142,11 @@ final class StatementContext implements SessionContext {
 
     void setViewSourceCheck(BooleanSupplier check) {
         canReadViewSources = check;
+    }
+
+    /** Returns whether a view or a policy of the statement may hide rows that the user cannot read directly. */
+    boolean hasHiddenRows() {
+        return hasRowSecurity || !canReadViewSources.getAsBoolean();
     }
 
     /** Returns {@code error} of a running query, without its values if they may be of a row that a view hides from the user. */

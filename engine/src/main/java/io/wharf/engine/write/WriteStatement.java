@@ -12,6 +12,7 @@ import io.wharf.engine.incremental.PlanRunner;
 import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.incremental.ResultRows;
 import io.wharf.engine.incremental.SnapshotChange;
+import io.wharf.engine.session.FencingExecutor;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.executor.ExecutionContext;
@@ -446,7 +447,11 @@ public final class WriteStatement {
         DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
         boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
         Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
-        Optional<WriteSplitter.SplitWrite> split = runsBulkQuery && changedKeys == null && !mayReplaceOrphans
+        Optional<WriteSplitter.SplitWrite> split = runsBulkQuery
+                        && changedKeys == null
+                        && !mayReplaceOrphans
+                        && !FencingExecutor.needsFences(
+                                write.changes(), executor, scope.createContext(source, Map.of()))
                 ? splitter.splitWrite(
                         Objects.requireNonNullElse(evaluated, write), scope.createContext(source, Map.of()))
                 : Optional.empty();
