@@ -6,7 +6,12 @@
 
 **Cause.** The separation starts a new counter above the values so far, and the old counter continues too.
 
-**Fix.** Open. Disjoint ranges were considered and rejected: they would halve the range of a table's column on behalf of a role without any privilege on it, which the separation exists to prevent. The values of each table stay unique.
+**Fix.** Open. The values of each table stay unique, and a new copy by a role that may not insert into its source overlaps in the same way.
+Disjoint values need a division of the column's range, so one table loses a part of it. Which table is the copy is not stored: ids are random, the catalog has no order of creation, and a definition's version is that of its last change.
+
+**Failed attempt.** The new counter started halfway between the last value and the type's maximum. The test below passed, but a table that had replaced its source then generated 1073741824 instead of 1,
+which `PrivilegeCoverageTest.copyThatReplacesSourceKeepsGeneratorBesideBackups` rejects. An original that writes first would lose half of its range in the same way, on behalf of a role without any privilege on it.
+The overlap would also return once the old counter reached the middle, which is at about 16,000 for a `smallserial`.
 
 **Cost.** None.
 

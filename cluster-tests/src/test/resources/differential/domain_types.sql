@@ -70,3 +70,33 @@ CREATE TABLE labelled (pieces quantity, label text GENERATED ALWAYS AS (describe
 INSERT INTO labelled VALUES (1) RETURNING label, describe_value(pieces);
 WITH added AS (INSERT INTO labelled VALUES (2) RETURNING pieces, pieces + 1 AS next) SELECT describe_value(pieces) AS a, describe_value(next) AS b FROM added;
 DROP DOMAIN price;
+-- Other sources of a column.
+CREATE TYPE mood AS ENUM ('sad', 'ok');
+CREATE DOMAIN good_mood AS mood CHECK (VALUE > 'sad');
+CREATE DOMAIN flag AS char(2) DEFAULT 'x';
+CREATE DOMAIN tags AS text[] CHECK (cardinality(VALUE) < 3);
+CREATE TABLE stops (id quantity, mood good_mood, flag flag, tags tags) PARTITION BY RANGE (id);
+CREATE TABLE first_stops PARTITION OF stops FOR VALUES FROM (1) TO (9);
+INSERT INTO stops VALUES (1, 'ok', 'a', '{a,b}');
+CREATE TABLE second_a AS SELECT s.*, tags[1] AS tag, tags[1:1] AS slice, tags || tags AS both_tags, lower(flag) AS lowered FROM first_stops s;
+CREATE TABLE second_b AS SELECT DISTINCT ON (mood) j.* FROM (stops CROSS JOIN LATERAL (SELECT id AS copy) l) j ORDER BY mood;
+CREATE TABLE second_c AS SELECT mood, flag, max(mood::mood) AS highest, any_value(id) AS chosen FROM stops GROUP BY 1, 2 EXCEPT SELECT mood, flag, mood, id FROM stops WHERE false;
+CREATE TABLE second_d AS SELECT * FROM coalesce(1::quantity, 2::quantity) a, generate_series(1::quantity, 2::quantity) b, unnest('{a}'::tags) c;
+CREATE TABLE second_e AS SELECT lag(id, 1, 5::quantity) OVER () AS a, percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY id) IS NULL AS b FROM stops GROUP BY id;
+SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_class JOIN pg_attribute ON attrelid = pg_class.oid WHERE relname LIKE 'second\__' AND attnum > 0 ORDER BY relname, attnum;
+INSERT INTO second_a (mood) VALUES ('sad');
+INSERT INTO second_a (tags) VALUES ('{a,b,c}');
+INSERT INTO second_a DEFAULT VALUES;
+SELECT * FROM second_a ORDER BY id;
+SELECT * FROM second_c;
+PREPARE describe_parameter (quantity, int) AS SELECT describe_value($1) AS a, describe_value($2) AS b;
+EXECUTE describe_parameter (1, 1);
+DEALLOCATE describe_parameter;
+-- The action of a foreign key assigns a value.
+CREATE TABLE parents (id int PRIMARY KEY);
+CREATE TABLE children (parent_id digit REFERENCES parents ON UPDATE CASCADE);
+INSERT INTO parents VALUES (1);
+INSERT INTO children VALUES (1);
+UPDATE parents SET id = 10;
+UPDATE parents SET id = 2;
+SELECT * FROM children;

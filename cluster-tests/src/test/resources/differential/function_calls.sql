@@ -72,3 +72,13 @@ ALTER TABLE scans ADD CHECK (note > 0);
 SELECT id, note, day FROM scans WHERE day IN ('2027-01-01', '2027-01-05') ORDER BY id;
 UPDATE scans SET at = at WHERE id = 1 RETURNING day;
 SET TimeZone = 'UTC';
+-- A subquery in an argument, in a query with groups.
+CREATE FUNCTION add_one(value bigint) RETURNS bigint IMMUTABLE RETURN value + 1;
+SELECT add_one((SELECT count(*) FROM regions)), add_one(count_if(true)), count(*) FROM shipments;
+SELECT add_one(count_if(is_late)), count(*) FROM shipments GROUP BY is_late ORDER BY 1, 2;
+SELECT find_region(zip), find_region(id), count(*) FROM shipments GROUP BY CUBE (find_region(zip), find_region(id)) ORDER BY 1, 2, 3;
+SELECT zip, find_region(zip), count_if(zip IS NULL) FROM shipments GROUP BY ROLLUP (zip) ORDER BY 1, 2, 3;
+SELECT id, (SELECT find_region(s.zip) FROM regions GROUP BY find_region(s.zip)) FROM shipments s ORDER BY id;
+CREATE FUNCTION find_median(value float8) RETURNS float8 LANGUAGE sql STABLE AS 'SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY value) + count(DISTINCT value) FROM regions';
+SELECT id, find_median(zip) FROM shipments ORDER BY id;
+CREATE FUNCTION filter_wrongly(value int) RETURNS int LANGUAGE sql AS 'SELECT 1 FROM regions WHERE sum(value) > 0';

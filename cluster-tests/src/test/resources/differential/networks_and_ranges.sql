@@ -44,6 +44,10 @@ SELECT network FROM subnets WHERE network BETWEEN '10.0.0.1/8' AND '192.168.0.1/
 SELECT network FROM subnets WHERE network = ANY ('{10.1.2.3/8,10.1.2.3}') OR network IN ('192.168.0.1/16');
 SELECT CASE network WHEN '10.1.2.3/8' THEN 1 ELSE 0 END, (network, 1) = ('10.1.2.3/8', 1), '10.1.2.3/8' = ANY (ARRAY[network]), '10.1.2.3/8' IN (SELECT network FROM subnets) FROM subnets;
 SELECT network FROM subnets WHERE network IN ('10.1.2.3/8', '10.1.2.3');
+SELECT network FROM subnets WHERE network = '10.0.0.0/8';
+SELECT network FROM subnets WHERE network = '192.168.0.0/16';
+SELECT network FROM subnets WHERE network = '10.1.2.3';
+SELECT network FROM subnets WHERE network = '10.1.2.3/8';
 SELECT network FROM subnets WHERE network = 'invalid';
 SELECT network FROM subnets WHERE network = ?; -- describe
 DELETE FROM subnets WHERE network = '10.1.2.3/8';
