@@ -37,7 +37,7 @@ class DifferentialTest {
     private static final String SCRIPTS =
             "system_catalog,edge_values,guarded_subqueries,exists_extrema,syntax_limits,wide_values,shared_subqueries,disjunctive_joins,"
                     + "queries,writes,literal_rows,schema_changes,column_types,parameters,types,dialect,guards,analytics,etl,"
-                    + "join_filters,numeric_sums,row_order,selective_joins,strictness,time_zones,conversions,subquery_comparisons,volatile_order,expression_forms,"
+                    + "join_filters,numeric_sums,row_order,selective_joins,strictness,time_zones,conversions,subquery_comparisons,volatile_order,volatile_conditions,expression_forms,"
                     + "compound_writes,loader_sql,partitions,networks_and_ranges,materialized_views,large_numerics,user_types,domain_types,generated_columns,sql_functions,function_calls,json_paths,row_security,column_privileges,"
                     + "late_projections,setting_calls,sessions,sequences,foreign_keys,upsert_conversions,unique,trailing_spaces,"
                     + "transactions,subquery_shapes,operators,copy,constraints,exactness,quotients,migrations,regex,constants,indexes,duckdb_differences";

@@ -121,7 +121,9 @@ final class JoinLowering {
                 || expression instanceof Expression.Coalesce
                 || expression instanceof Expression.And
                 || expression instanceof Expression.Or;
-        if (Expressions.getSubquery(expression) != null
+        // A volatile operand of IN runs for each pair of rows, which needs a lateral join.
+        boolean needsPair = join.kind() != Plan.JoinKind.FULL && VolatileConditions.hasVolatileCall(expression);
+        if ((Expressions.getSubquery(expression) != null && !needsPair)
                 || (isConditional
                         && hasSubquery(expression)
                         && Expressions.getVolatility(expression) != Volatility.VOLATILE)) {

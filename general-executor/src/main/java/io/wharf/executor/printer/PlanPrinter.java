@@ -38,6 +38,7 @@ public final class PlanPrinter {
     private final ExpressionPrinter expressions;
     private final AggregatePrinter aggregates;
     private final SeriesBlocks seriesBlocks;
+    private final VolatileConditions conditions;
     private final Set<Symbol> usedSymbols = new HashSet<>();
     private final Multiset<Integer> scannedTableIds = HashMultiset.create();
     private int aliasCount;
@@ -48,6 +49,7 @@ public final class PlanPrinter {
                 this, target, timeZone, new SymbolOrigins(root), InListPlacement.allowsCallsInOutputs(root));
         this.aggregates = new AggregatePrinter(expressions);
         this.seriesBlocks = new SeriesBlocks(expressions, SymbolAllocator.startAfter(root));
+        this.conditions = new VolatileConditions(expressions, this::createAlias);
     }
 
     /** Returns a query whose first columns are the outputs of {@code original}.  */
@@ -83,6 +85,7 @@ public final class PlanPrinter {
     private static boolean listsOutputs(Plan plan) {
         return switch (plan) {
             case Plan.Project _, Plan.Aggregate _, Plan.SetOperation _ -> true;
+            case Plan.Filter filter when VolatileConditions.hasVolatileCall(filter.condition()) -> false;
             case Plan.PassThrough node -> listsOutputs(node.input());
             default -> false;
         };
@@ -99,8 +102,7 @@ public final class PlanPrinter {
             case Plan.Values values -> createBlock(printValues(values), values.outputs());
             case Plan.TableFunction function -> printTableFunction(function);
             case Plan.Filter filter ->
-                printBlock(filter.input())
-                        .addClause(Clause.WHERE, expressions.printCondition(filter.condition(), filter.input()));
+                conditions.printFilter(printBlock(filter.input()), filter.condition(), filter.input());
             case Plan.SecurityBarrier _ -> throw new IllegalArgumentException("a security barrier was not placed");
             case Plan.Project project -> printProject(project);
             case Plan.Join join -> printJoin(join);
@@ -243,6 +245,13 @@ public final class PlanPrinter {
     }
 
     private SelectBlock printJoin(Plan.Join join) {
+        boolean isVolatile = VolatileConditions.hasVolatileCall(join.condition());
+        if (isVolatile && join.kind() == Plan.JoinKind.INNER) {
+            Expression otherConjuncts = VolatileConditions.selectConjuncts(join.condition(), false);
+            return printBlock(new Plan.Filter(
+                    new Plan.Join(join.kind(), join.left(), join.right(), otherConjuncts, join.lateral()),
+                    VolatileConditions.selectConjuncts(join.condition(), true)));
+        }
         SelectBlock left = printBlock(join.left());
         boolean isUnconditional = join.condition().equals(Expressions.TRUE);
         if (expandsRows(join)) {
@@ -255,6 +264,10 @@ public final class PlanPrinter {
             // DuckDB accepts only simple conditions on an outer lateral join.
             Plan right = isUnconditional ? join.right() : new Plan.Filter(join.right(), join.condition());
             return left.addJoin(join.kind() + " JOIN LATERAL", printBlock(right), " ON TRUE");
+        }
+        if (isVolatile) {
+            return conditions.printOuterJoin(
+                    left, printBlock(join.right()), JoinLowering.limitInequalities(join), join);
         }
         return isUnconditional && join.kind() == Plan.JoinKind.INNER
                 ? left.addJoin("CROSS JOIN", printBlock(join.right()), "")
