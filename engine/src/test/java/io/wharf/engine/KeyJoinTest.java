@@ -83,10 +83,11 @@ class KeyJoinTest extends EngineTestBase {
         assertThat(local.query("EXPLAIN " + upsert.formatted("n")).toString().contains("Key join on t"))
                 .isEqualTo(usesKeyJoin);
         local.expectError(upsert.formatted("CASE WHEN k = 7000 THEN -n ELSE n END"), "21000");
-        // PostgreSQL would insert the second row, because the first one changes the key.
-        local.expectError(
-                "INSERT INTO t VALUES (0, 1), (0, 0) ON CONFLICT (k) DO UPDATE SET k = 20000 WHERE excluded.n > 0",
-                "21000");
+        // The second row is inserted, because the first one changes the key.
+        local.execute(
+                "BEGIN; INSERT INTO t VALUES (0, 1), (0, 0) ON CONFLICT (k) DO UPDATE SET k = 20000 WHERE excluded.n > 0");
+        assertThat(local.query("SELECT k FROM t WHERE k IN (0, 20000)")).containsExactlyInAnyOrder("0", "20000");
+        local.execute("ROLLBACK");
         assertThat(local.execute(upsert.formatted("n")).tag()).isEqualTo("INSERT 0 15000");
         local.execute("INSERT INTO t SELECT -1 - k, n FROM s ORDER BY (k + n) % 2 ON CONFLICT DO NOTHING");
         assertThat(local.queryValue("SELECT count(*) FROM t WHERE k < 0 AND n = (-1 - k) % 2"))
