@@ -16,6 +16,10 @@ the general executor. A later statement starts a new read. The interrupt reaches
 A read of under 500 ms always finishes, so that a retry with a short timeout finds its blocks. Whole key indexes, delete files, past versions and columns still load to their end. They fill
 caches, without which the retries would never succeed.
 
+**Those loads can still delay the next lookup.** With MinIO behind a proxy of 3 MB/s, 32 clients ran cold lookups and a scan for 10 s with a timeout of 250 ms. A thread dump 1.5 s later showed
+only loads of columns and key indexes, and one read of a scan. They filled the link: the next lookup got 57P03 after 45 s, and took 38 s before the fix (one run each; the proxy did not share the link
+fairly). All answers were right afterwards. Giving lookups priority over background loads was not tried.
+
 **Cost.** That wait, on a node whose statements time out. An abort closes a connection to S3, and discards the bytes that it has received.
 
 **Tests.** `ColdColumnOverloadTest.skipsTheQueuedReadsOfACancelledStatement`, `AbandonedReadTest`, `TimeBoundKnownIssuesTest.endsAStartedReadWithItsStatement`.

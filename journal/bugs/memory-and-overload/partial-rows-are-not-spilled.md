@@ -10,6 +10,9 @@
 `PartialRowList.get` decodes a page on demand and holds it weakly, so no reader changed. Pages are small because the replay of a commit reads the previous version of each
 updated row. The columns that queries resolve count as rows that were read back.
 
+This does not concern followers, so it does not explain why `bench mixed --profile wide` once filled a dashboards node's heap of 2.5 GB. One run with 500,000 rows on 4 cores reached a quarter of the
+ingest rate and did not reproduce that: the largest sample of the live heap was 971 MiB, of which the pool knew about 660.
+
 **Cost.** Reads of spilled partial rows decode them again after each major garbage collection, until the rows are flushed.
 
 **Test.** `FollowerHeapTest.smallNodeBoundsItsPartialRowsAfterTakeover`. `PartialRowModelTest` compares spilled states with complete rows.
