@@ -1,11 +1,17 @@
-# Two restarted storage nodes delay each other (open)
+# Two restarted storage nodes delayed each other
 
 **Found by** the store's simulation, in 1 of 50,000 seeds.
 
-**Symptom.** Two nodes restart as the third fails. Service resumes after 5.0 to 5.25 s instead of 5 s. With a longer limit, the history passes all other checks.
+**Symptom.** Two nodes restarted as the third failed. Service resumed after 5.0 to 5.25 s instead of 5 s.
 
-**Cause.** Both nodes pair at once. Their fences cancel both first attempts and one of the second, and each attempt takes about 1.3 s on that history's slow network.
+**Cause.** Each node's poll waited 0.5 s for the third, and its fences were conditional on the statuses from the start of that wait. So the first pairing nearly always canceled the second, and a collision of the fences added to that.
 
-**Options.** None was built. If the higher index waited for the lower, every such recovery would be slower. Other retry delays would only move the collision to other seeds.
+**Fix.** A replica that may pair polls its peer and the witnesses again, without the third, just before it decides. In 3,000 simulated runs of this fault, the median outage fell from 2.8 to 2.1 s, and the longest from 4.8 to 3.3 s.
 
-**Test.** `LateResumptionTest` is expected to fail.
+**Limit.** Fences within a few milliseconds still cancel each other, which costs about 0.7 s each time.
+
+**Rejected.** If the higher index waited for the lower, every such recovery would be slower.
+
+**Cost.** One more round trip in each attempt to pair.
+
+**Test.** `PairingScenarioTest`.

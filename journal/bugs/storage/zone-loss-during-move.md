@@ -25,4 +25,4 @@ A successor that voted and then lost its disk would copy the predecessor again, 
 
 **Cost.** One more request in each handover. Both nodes of the move need this release.
 
-**Tests.** `ZoneLossScenarioTest`, and `StoreSimulationTest.staysLinearizableWhenZonesFailDuringHandovers`.
+**Tests.** `ZoneLossScenarioTest`, and `StoreSimulationTest.staysLinearizableWhenZonesFailDuringHandovers`. `ZoneLossDuringMoveTest` shows the limit, and is expected to fail.

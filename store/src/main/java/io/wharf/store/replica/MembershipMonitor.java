@@ -62,6 +62,14 @@ final class MembershipMonitor {
     void checkMembership() {
         Supplier<WitnessView> witnessPoll = WitnessView.startPoll(shard);
         Map<Integer, Peer> answering = Peer.pollReplicas(shard);
+        WitnessView witnesses = witnessPoll.get();
+        if (answering.size() == 2 && !replica.getStatus().getVoting() && witnesses.allowsPairing()) {
+            // The replies have aged while the poll waited for the third replica. A pairing of the peer in that time
+            // would make this one's conditional requests fail.
+            witnessPoll = WitnessView.startPoll(shard);
+            answering = Peer.pollReplicas(shard, List.copyOf(answering.keySet()));
+            witnesses = witnessPoll.get();
+        }
         removeRejectedDisks(answering);
         List<Integer> silentNodes = updateSilentNodes(answering.keySet());
         replica.getDeclaredLostNodes().removeAll(answering.keySet());
@@ -70,7 +78,6 @@ final class MembershipMonitor {
             return;
         }
         List<Peer> peers = List.copyOf(answering.values());
-        WitnessView witnesses = witnessPoll.get();
         if (needsRejoin(self, peers, witnesses)) {
             new Rejoin(replica, self, peers, witnesses)
                     .rejoinShard(replica.isDiskTrusted(), acceptsDataLoss.getAsBoolean());

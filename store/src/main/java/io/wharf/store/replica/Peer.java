@@ -13,9 +13,9 @@ import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
-import io.wharf.store.protocol.ShardLayout;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -33,12 +33,17 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
 
     /** Returns the members that answer promptly and do not await a handover, by node index. */
     static Map<Integer, Peer> pollReplicas(ShardClient shard) {
+        return pollReplicas(shard, shard.getNodes());
+    }
+
+    /** Like {@link #pollReplicas(ShardClient)}, but asks and waits for only {@code nodes}. */
+    static Map<Integer, Peer> pollReplicas(ShardClient shard, List<Integer> nodes) {
         Exchange exchange = shard.openExchange();
         exchange.sendRequest(
-                shard.getNodes(), shard.createRequest().setGetStatus(true).build());
+                nodes, shard.createRequest().setGetStatus(true).build());
         long deadlineNanos = shard.getEnvironment().getTimeNanos() + STATUS_TIMEOUT.toNanos();
         Map<Integer, Peer> peers = new TreeMap<>();
-        for (int i = 0; i < ShardLayout.REPLICA_COUNT; i++) {
+        for (int i = 0; i < nodes.size(); i++) {
             Response response = exchange.takeResponse(deadlineNanos);
             if (response != null
                     && response.isOk()
