@@ -43,3 +43,5 @@
 ## Limits
 
 The stamps need cluster format version 5, and all three nodes of the copy running together once. Without a new stamp, a copy's disk looks like the current one of a node whose partner has lost their common writes, which must be accepted. Its map then spreads only if the peers cannot read the register, and one of them is still in the register's shard.
+
+For a copy that ran with two nodes and the witnesses, one check was designed and not built: refuse a disk that claims an exclusion of which neither its partner nor any witness knows. But the peers' next fence raises their epochs and removes that evidence, so the disk would be accepted at its next start. A stamp for pairs would be durable, but was not tried. Such a disk is already provably old once the original has restarted that node or purged a tombstone. `UnrecognizedDiskTest` is expected to fail.

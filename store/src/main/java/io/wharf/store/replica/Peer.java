@@ -39,8 +39,7 @@ record Peer(ShardClient shard, int node, ReplicaStatus status) {
     /** Like {@link #pollReplicas(ShardClient)}, but asks and waits for only {@code nodes}. */
     static Map<Integer, Peer> pollReplicas(ShardClient shard, List<Integer> nodes) {
         Exchange exchange = shard.openExchange();
-        exchange.sendRequest(
-                nodes, shard.createRequest().setGetStatus(true).build());
+        exchange.sendRequest(nodes, shard.createRequest().setGetStatus(true).build());
         long deadlineNanos = shard.getEnvironment().getTimeNanos() + STATUS_TIMEOUT.toNanos();
         Map<Integer, Peer> peers = new TreeMap<>();
         for (int i = 0; i < nodes.size(); i++) {

@@ -26,7 +26,8 @@ class PairingScenarioTest extends ScenarioFixture {
     private long measureOutageMillis(int round) {
         faults.isolateNode(2, CLIENT_HOST + 1, HOUR_NANOS);
         List.of(0, 1).forEach(node -> faults.restartNode(node, 0));
-        Duration outage = measureTime(() -> assertThat(tryCreateKey("key-" + round)).isTrue());
+        Duration outage =
+                measureTime(() -> assertThat(tryCreateKey("key-" + round)).isTrue());
         network.healNetwork();
         advanceTime(Duration.ofSeconds(3));
         awaitCondition(() -> nodes.stream().allMatch(node -> node.isUp() && !node.isComplete()));

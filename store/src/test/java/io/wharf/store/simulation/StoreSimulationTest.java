@@ -25,17 +25,17 @@ class StoreSimulationTest {
     /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
     private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS = Map.of(
             PlantedBug.NO_FENCE,
-            514L,
+            540L,
             PlantedBug.NO_EXCLUSION_CHECK,
-            618L,
+            894L,
             PlantedBug.NO_FINAL_COPY,
-            75L,
+            96L,
             PlantedBug.NO_VERSION_CHECK,
             84L,
             PlantedBug.NO_ATTESTATION,
             24L,
             PlantedBug.NO_EXCLUSION_RECORD,
-            149L);
+            162L);
 
     static Summary runSeed(long seed, PlantedBug bug, boolean hasPartialDiskFaults) {
         return runSimulation(seed, new StoreSimulation(seed, bug, hasPartialDiskFaults));
