@@ -26,7 +26,7 @@ A third review by a model found these.
 |---|---|---|
 | 747607b3 | Sent `COPY` instead of `INSERT` in the test of a parallel restore | Both are tested, and the product is fixed |
 | 011ebc70 | Removed two scripts and half of the generated statements from `DistributedDifferentialTest` | Restored |
-| fd7281c4 | Put only two forms of subquery on the nullable side of an outer join in `computed_columns.grammar` | Not restored yet |
+| fd7281c4 | Put only two forms of subquery on the nullable side of an outer join in `computed_columns.grammar` | Unions, groupings and windows are there again without a barrier. Only the forms on which PostgreSQL itself can fail keep one |
 | 09572e70 | No longer expected a witness to record the cluster format | Not restored yet. A witness does not follow the shard map |
 
 `QueryKnownIssuesTest.searchesLongListAfterOrAboveOuterJoin` reached its timeout of 2 minutes on an overloaded machine, and took 74 s on a busy one, for 20 million calls of a search. It now has a tenth of the rows and
