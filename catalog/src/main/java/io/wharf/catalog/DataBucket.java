@@ -202,7 +202,11 @@ public final class DataBucket {
         Connection configured = getConnection();
         try {
             checkGeneration(configured);
-            verifyClaim(configured, findAttachment().orElseThrow());
+            Claim claim = readClaim(configured, findAttachment().orElseThrow());
+            // A running process keeps its first addresses while storage nodes are replaced. The token shows a copy's claim.
+            if (!hasBeenVerified) {
+                verifyClaim(configured, claim);
+            }
             String token = createToken().findKnownToken().orElseThrow(this::createTokenError);
             hasBeenVerified = true;
             refusal = "";
@@ -320,8 +324,8 @@ public final class DataBucket {
         }
     }
 
-    private static void verifyClaim(Connection configured, Attachment attached) {
-        List<String> addresses = readClaim(configured, attached).storageAddresses();
+    private static void verifyClaim(Connection configured, Claim claim) {
+        List<String> addresses = claim.storageAddresses();
         if (Collections.disjoint(addresses, configured.storageAddresses())) {
             throw createStateError(
                     "the data in %s belongs to the storage nodes %s, and a copy of their disks must not share it. If they have moved to %s, run wharf cluster claim-bucket"

@@ -145,6 +145,19 @@ class SplitStoreTest {
         assertThat(copy.getObject(FILE_KEY)).isPresent();
     }
 
+    @Test
+    void runningProcessKeepsTheBucketWhileAllStorageNodesAreReplaced() {
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        assertThat(createStore(bucket, "a:1", "x:1").getObject(FILE_KEY)).isPresent();
+        assertThat(createStore(bucket, "x:1", "y:1").getObject(FILE_KEY)).isPresent();
+
+        store.bucket().maintainGeneration();
+
+        store.putObject(FILE_KEY + "2", CONTENT);
+        assertThat(createStore(bucket, "y:1").getObject(FILE_KEY + "2")).isPresent();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"x:1", "a:1"})
     void refusesToAttachACopyToTheBucketOfItsOriginal(String address) {
