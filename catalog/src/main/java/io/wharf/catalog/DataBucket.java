@@ -203,7 +203,8 @@ public final class DataBucket {
         try {
             checkGeneration(configured);
             Claim claim = readClaim(configured, findAttachment().orElseThrow());
-            // A running process keeps its first addresses while storage nodes are replaced. The token shows a copy's claim.
+            // A running process keeps its first addresses while storage nodes are replaced. The token shows a copy's
+            // claim.
             if (!hasBeenVerified) {
                 verifyClaim(configured, claim);
             }

@@ -61,6 +61,7 @@ class DataBucketTest {
                 rowCount = cluster.queryLong("etl-0", "SELECT count(*) FROM commits");
                 cluster.runWharf("verify");
                 cluster.runWharf("backup", location);
+                checkClaimOfAddedNode(cluster, bucket);
             }
             try (TestCluster restored = TestCluster.restoreConfigured(
                             Files.createDirectory(directory.resolve("restored")),
@@ -85,6 +86,22 @@ class DataBucketTest {
                 assertThatThrownBy(() -> restored.runWharf("verify")).hasMessageContaining(".parquet");
             }
         }
+    }
+
+    private static void checkClaimOfAddedNode(TestCluster cluster, ObjectStore bucket) throws IOException {
+        cluster.runWharf("cluster", "add-node", "storage");
+        List<String> addresses = new ClusterDirectory(cluster.getDirectory())
+                .readConfiguration()
+                .storage()
+                .nodes();
+        assertThat(bucket.listAllObjects(""))
+                .filteredOn(object -> object.key().endsWith("/claim"))
+                .singleElement()
+                .satisfies(object -> assertThat(bucket.getObject(object.key())
+                                .orElseThrow()
+                                .content()
+                                .toStringUtf8())
+                        .contains(addresses.get(3)));
     }
 
     private static void checkOutage(TestCluster cluster, S3ServiceProxy proxy, InsertLoad load) throws IOException {

@@ -48,6 +48,7 @@ final class ShardsCommand {
         try (StoreConnection connection = new StoreConnection(configuration)) {
             connection.getStorageNodes().addNode(index, configuration.storage().getAddress(index));
         }
+        StoreConnection.updateBucketClaim(configuration);
         System.out.println("Storage node " + index + " is added. Shards move to it in the background.");
     }
 

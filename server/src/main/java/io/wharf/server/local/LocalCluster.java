@@ -225,6 +225,7 @@ public final class LocalCluster {
             LocalNode node = layout.listGroupNodes(Configuration.STORAGE_GROUP).getLast();
             new NodeLauncher(directory).startNodes(List.of(node), Set.of(NodeState.UP));
             storageNodes.addNode(node.parseIndex(), node.formatRpcAddress());
+            StoreConnection.updateBucketClaim(directory.readConfiguration());
             return node;
         }
     }

@@ -138,6 +138,18 @@ public final class StoreConnection implements AutoCloseable {
                         dataBucketConfig == null ? null : connectToBucket(dataBucketConfig, clusterStore)));
     }
 
+    /** Records the storage nodes of {@code configuration} in the data bucket, so that its claim outlasts the removal of the first ones. */
+    public static void updateBucketClaim(Configuration configuration) throws IOException {
+        try (StoreConnection connection = new StoreConnection(configuration)) {
+            if (connection.dataBucketConfig != null && ClusterIdentity.holdsCluster(connection.store)) {
+                var _ = connection
+                        .addBucket(ClusterStore.openExisting(connection.store))
+                        .bucket()
+                        .findStore();
+            }
+        }
+    }
+
     /** Like {@link #addBucket}, and attaches the bucket if no compute node has registered yet. */
     public SplitStore addBucketToNewCluster(ObjectStore clusterStore) {
         SplitStore splitStore = addBucket(clusterStore);
