@@ -81,12 +81,13 @@ class ViewErrorTest extends EngineTestBase {
 
     @Test
     void buildsNoLargeValueFromHiddenRow() {
-        TestSession reader = createContracts("id % 100000 IN (SELECT id FROM accounts WHERE id = 2)");
-        local.execute("INSERT INTO contracts SELECT n, 'secret' FROM generate_series(-40000, 0) n");
+        local.execute("CREATE TABLE signed AS SELECT 2 AS id; GRANT SELECT ON signed TO PUBLIC");
+        TestSession reader = createContracts("id % 100000 IN (SELECT id FROM signed)");
+        local.execute("INSERT INTO contracts SELECT n, 'secret' FROM generate_series(-4000, 0) n");
         reader.execute("SET enable_local_executor = off; SET statement_timeout = '30s'");
         for (String relation : List.of("priced", "contracts")) {
             assertThat(reader.query("SELECT id FROM %s WHERE CASE WHEN content = 'secret' THEN content%s END > 'a'"
-                            .formatted(relation, (" || '" + "x".repeat(1 << 20) + "'").repeat(2))))
+                            .formatted(relation, (" || '" + "x".repeat(1 << 20) + "'").repeat(12))))
                     .isEmpty();
         }
     }
