@@ -9,8 +9,8 @@
 **Fix:** `FetchedValues` delays the commit until the stream has reached the publisher's position at the read, unless the row's `xmin` is the same transaction. Each later update of such a row reads the value again under its new key.
 A row without a value is left out, and a later change deletes or completes it. The error remains if none does, as when deletes are not published.
 
-**Limit:** A stream that must end earlier, at the snapshot of a copy or at a change of publications, commits there as before. `appliesARowThatEntersTheRowFilterBeforeAChangeOfPublications` is expected to fail. Waiting there would need one transaction over several streams.
+A stream that had to end earlier, at the snapshot of a copy or at a change of publications, still committed there. A copy now reads on to that position, and a switch is repeated in the single commit of a copy without tables.
 
 **Cost:** A backlog with such a row is one commit from that row on, and the keys of those rows stay in the heap until then.
 
-**Test:** `SubscriptionIntegrityTest.commitsNoLargeValueBeforeItsTransaction` and `appliesARowThatChangesAfterItEntersTheRowFilter`.
+**Test:** `SubscriptionIntegrityTest.commitsNoLargeValueBeforeItsTransaction` and `appliesARowThatChangesAfterItEntersTheRowFilter`; `PublicationSwitchTest.appliesARowWithALargeValueThatEntersTheRowFilterBeforeASwitchOrCopy`.

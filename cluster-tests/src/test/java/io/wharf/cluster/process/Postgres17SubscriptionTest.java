@@ -2,38 +2,23 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Before PostgreSQL 18, a stream fails at a change for which one of its publications did not exist. */
-class Postgres17SubscriptionTest extends SubscriptionTestBase {
+class Postgres17SubscriptionTest extends PublicationSwitchTest {
     @BeforeAll
     static void replacePublisher() throws IOException {
         postgres.close();
         postgres = startPublisher(Programs.getToolProgram("WHARF_POSTGRES17_BIN", ""));
-    }
-
-    @BeforeEach
-    void createDisabledSubscription() throws SQLException {
-        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE items (id int); CREATE TABLE markers (id int)");
-        createSubscription("TABLE markers, orders WHERE (id < 1000)");
-        awaitMarker();
-        awaitMarker();
-        alterSubscription("DISABLE");
-    }
-
-    @AfterEach
-    void disableSubscription() throws SQLException {
-        alterSubscription("DISABLE");
     }
 
     @ParameterizedTest
@@ -90,16 +75,31 @@ class Postgres17SubscriptionTest extends SubscriptionTestBase {
         assertAllRowsApplied();
     }
 
-    private void assertAllRowsApplied() throws SQLException {
-        awaitMarker();
-        String query = "TABLE orders UNION ALL TABLE items";
-        assertThat(readRows(target, query)).isEqualTo(readRows(source, query));
+    @Test
+    void stopsAtATransactionThatNoPublicationCanDecode() throws SQLException {
+        insertOrders(1, 2);
+        executeOnSource(
+                "INSERT INTO orders VALUES (3); ALTER PUBLICATION changes RENAME TO second; INSERT INTO orders VALUES (4)");
+        alterSubscription("SET PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        awaitError("Create the subscription again");
+        assertThat(readRows(target, "TABLE orders")).containsExactly("1", "2");
     }
 
-    /** Each row has a transaction of its own. */
-    private void insertOrders(int firstId, int lastId) throws SQLException {
-        for (int id = firstId; id <= lastId; id++) {
-            executeOnSource("INSERT INTO orders VALUES (%d)".formatted(id));
+    @Test
+    @KnownIssue(failurePattern = "the rows of the publisher")
+    void keepsATransactionThatIsOpenWhileItsTableMovesFromADroppedPublication() throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
+            executeOnSource("ALTER PUBLICATION second ADD TABLE orders; DROP PUBLICATION changes");
+            executeOnSource("INSERT INTO markers VALUES (0)");
+            TestCluster.executeSql(older, "COMMIT");
         }
+        alterSubscription("SET PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
     }
 }

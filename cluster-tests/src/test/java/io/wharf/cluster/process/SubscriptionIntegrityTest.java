@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -376,7 +375,6 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "no longer has that value")
     void appliesARowThatEntersTheRowFilterBeforeAChangeOfPublications() throws Exception {
         subscribeToFilteredOrders();
         executeOnSource("UPDATE orders SET tenant = 2 WHERE id = 1");

@@ -21,6 +21,7 @@ record ChangeApplier(
                 addChange(getChanges(changesByOid, change.relation()), change);
             } else if (message instanceof ChangeDecoder.Truncation(List<ChangeDecoder.Relation> relations)) {
                 for (ChangeDecoder.Relation relation : relations) {
+                    applyOverlappingChanges(changesByOid, relation.oid());
                     changesByOid.remove(relation.oid());
                     fetchedValues.removeTable(relation.oid());
                 }
@@ -59,11 +60,19 @@ record ChangeApplier(
         TableChanges changes = changesByOid.get(relation.oid());
         if (changes == null || !changes.getRelation().equals(relation)) {
             Optional.ofNullable(changes).ifPresent(TableChanges::applyChanges);
+            applyOverlappingChanges(changesByOid, relation.oid());
             changes = new TableChanges(
                     session, publisher, relation, mapping.resolveTable(relation.oid(), relation.name()));
             changesByOid.put(relation.oid(), changes);
         }
         return changes;
+    }
+
+    /** Keeps the order of the changes of a row that is published through both its partition and the parent. */
+    private void applyOverlappingChanges(Map<Integer, TableChanges> changesByOid, int oid) {
+        for (Subscription.Table table : mapping.listOverlappingTables(oid)) {
+            Optional.ofNullable(changesByOid.remove(table.publisherOid())).ifPresent(TableChanges::applyChanges);
+        }
     }
 
     /** TRUNCATE takes only whole tables together with all that refer to them. The rows of the others are deleted. */

@@ -31,6 +31,7 @@ final class MessageInput implements AutoCloseable {
     private final PGStream input;
     private final MemoryAccount account = MemoryPool.HEAP.openAccount(MemoryUse.MESSAGES);
     private int omittedBytes;
+    private boolean hasNotice;
 
     MessageInput(BaseConnection connection, CopyOut copy) {
         this.copy = copy;
@@ -79,6 +80,7 @@ final class MessageInput implements AutoCloseable {
                 input.skip(1);
                 int sizeBytes = input.receiveInteger4() - Integer.BYTES;
                 if (type != 'd') {
+                    hasNotice |= type == 'N';
                     input.skip(sizeBytes);
                 } else if (sizeBytes > MAX_MESSAGE_BYTES) {
                     omittedBytes = sizeBytes - PREFIX_BYTES;
@@ -100,6 +102,13 @@ final class MessageInput implements AutoCloseable {
     /** Returns the size of the last message if only its prefix was returned, and otherwise 0. */
     int getOversizedBytes() {
         return omittedBytes == 0 ? 0 : omittedBytes + PREFIX_BYTES;
+    }
+
+    /** Returns whether a warning has arrived since the last call. */
+    boolean consumeNotice() {
+        boolean hadNotice = hasNotice;
+        hasNotice = false;
+        return hadNotice;
     }
 
     boolean hasChargedMemory() {

@@ -1,19 +1,26 @@
 package io.wharf.server.subscription;
 
 import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
- * Finds the ranges of a backlog in which a stream can name a publication. Before PostgreSQL 18, a stream fails at each change for which
- * one of its publications did not exist, and no catalog has the position of a publication's creation. A probe confirms no position.
+ * Finds the ranges of a backlog that one stream can decode. A stream fails at a change for which two of its publications have different
+ * column lists, and before PostgreSQL 18 also if one did not exist. No catalog has those positions. A probe confirms no position.
  *
  * @param publisher the run's connection. Closing it ends the search
  * @param endPosition no transaction that commits at or after it is read
@@ -22,6 +29,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
     private static final long INITIAL_STEP_BYTES = 64;
     private static final long NO_FAILURE = -1;
+    private static final int MAX_COUNTED_TRANSACTIONS = 10_000;
 
     /** The context of a decoding error ends with the position of the change, in any language. */
     private static final Pattern CHANGE_POSITION = Pattern.compile("(?s).*\\b([0-9A-F]{1,8}/[0-9A-F]{1,8})\\b");
@@ -29,33 +37,147 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
     /** A stream can have {@code publicationNames}, which may be empty, up to {@code endPosition}. */
     record Range(List<String> publicationNames, long endPosition) {}
 
-    /** {@code decodedPosition} is the end of the last transaction that was sent, or the start. {@code failurePosition} is that of the change that then failed. */
-    private record Result(long decodedPosition, long failurePosition) {}
+    /**
+     * @param decodedPosition the end of the last transaction that was sent, or the start
+     * @param failurePosition that of the change that then failed
+     * @param conflict the failure, if its cause is different column lists
+     * @param isInTransaction whether a transaction before the end position has failed after a part of it was sent
+     * @param changeCounts those of the first transactions, by their end positions
+     */
+    private record Result(
+            long decodedPosition,
+            long failurePosition,
+            @Nullable SQLException conflict,
+            boolean isInTransaction,
+            NavigableMap<Long, Long> changeCounts) {
+        boolean hasFailed() {
+            return failurePosition != NO_FAILURE;
+        }
+    }
 
-    /** Returns the range that begins at {@code position}. Those of {@code names} that are in {@code earlierNames} existed before it. */
-    Range findRange(List<String> names, List<String> earlierNames, long position)
+    /**
+     * Returns the range that begins at {@code position}, with as many of {@code names} as a stream can have.
+     *
+     * @param earlierNames the publications that existed before {@code position}
+     * @param alternatives the lists that the subscription has had, most preferred first. One of them replaces names that conflict
+     */
+    Range findRange(List<String> names, List<String> earlierNames, List<List<String>> alternatives, long position)
+            throws SQLException, InterruptedException {
+        Range range = publisher.skipsAbsentPublications()
+                ? new Range(names, endPosition)
+                : findExistenceRange(names, earlierNames, position);
+        return range.publicationNames().size() < 2
+                ? range
+                : withEndPosition(range.endPosition())
+                        .findCompatibleRange(
+                                range.publicationNames(),
+                                alternatives.stream().filter(names::containsAll).toList(),
+                                position);
+    }
+
+    private PublicationProbe withEndPosition(long position) {
+        return new PublicationProbe(entry, publisher, position);
+    }
+
+    private Range findExistenceRange(List<String> names, List<String> earlierNames, long position)
             throws SQLException, InterruptedException {
         List<String> existingNames = new ArrayList<>();
+        Map<String, Result> droppedResults = new LinkedHashMap<>();
+        Map<String, Result> addedResults = new LinkedHashMap<>();
         long rangeEnd = endPosition;
         for (String name : names) {
             if (!publisher.hasRecentPublication(List.of(name))) {
                 existingNames.add(name);
                 continue;
             }
-            Result result = runProbe(name, position, false);
+            Result result = runProbe(List.of(name), position, Long.MAX_VALUE);
             boolean exists = publisher.hasPublication(name);
-            boolean fails = result.failurePosition() != NO_FAILURE;
-            if (exists && !fails) {
+            if (exists && !result.hasFailed()) {
                 existingNames.add(name);
             } else if (result.decodedPosition() > position) {
                 // A stream may fail at any change after this commit, before it has reported a later position.
                 existingNames.add(name);
                 rangeEnd = Math.min(rangeEnd, result.decodedPosition());
-            } else if (fails && (exists || !earlierNames.contains(name))) {
-                rangeEnd = Math.min(rangeEnd, skipFailures(name, position, result.failurePosition()));
+            } else if (result.hasFailed() && (exists || !earlierNames.contains(name))) {
+                addedResults.put(name, result);
+            } else if (result.hasFailed()) {
+                droppedResults.put(name, result);
             }
         }
+        long firstAddedFailure = Long.MAX_VALUE;
+        for (Map.Entry<String, Result> added : addedResults.entrySet()) {
+            long failurePosition = added.getValue().failurePosition();
+            rangeEnd = withEndPosition(rangeEnd).skipFailures(added.getKey(), position, failurePosition);
+            firstAddedFailure = Math.min(firstAddedFailure, failurePosition);
+        }
+        for (Map.Entry<String, Result> dropped : droppedResults.entrySet()) {
+            Result result = dropped.getValue();
+            if (firstAddedFailure >= result.failurePosition()) {
+                continue;
+            }
+            // The publication that replaces it was absent for a change from before the drop.
+            if (result.isInTransaction() && earlierNames.containsAll(existingNames)) {
+                throw new WharfException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "the publisher cannot send a transaction that has changes from before the creation of the new publications and from after the drop of publication \"%s\""
+                                        .formatted(dropped.getKey()))
+                        .withHint("Create the subscription again on empty tables.");
+            }
+            rangeEnd = withEndPosition(rangeEnd).skipFailures(dropped.getKey(), position, result.failurePosition());
+        }
         return new Range(existingNames, rangeEnd);
+    }
+
+    /** While {@code names} conflict, each transaction belongs to the first of the {@code alternatives} that yield most of its changes. */
+    private Range findCompatibleRange(List<String> names, List<List<String>> alternatives, long position)
+            throws SQLException, InterruptedException {
+        Result combined = runProbe(names, position, Long.MAX_VALUE);
+        if (combined.conflict() == null) {
+            return new Range(names, endPosition);
+        } else if (combined.decodedPosition() > position) {
+            return new Range(names, combined.decodedPosition());
+        } else if (combined.failurePosition() >= endPosition) {
+            return new Range(List.of(), endPosition);
+        }
+        NavigableMap<Long, List<String>> namesByTransactionEnd = new TreeMap<>();
+        Map<Long, Long> maxChangeCounts = new HashMap<>();
+        long comparedPosition = endPosition;
+        boolean hasAlternative = false;
+        List<List<String>> usableLists = alternatives.stream()
+                .map(list -> list.stream().filter(names::contains).toList())
+                .filter(list -> !list.isEmpty())
+                .distinct()
+                .toList();
+        for (List<String> alternative : usableLists) {
+            Result result = runProbe(alternative, position, MAX_COUNTED_TRANSACTIONS);
+            if (result.conflict() != null && result.decodedPosition() == position) {
+                continue;
+            } else if (result.conflict() != null || result.changeCounts().size() == MAX_COUNTED_TRANSACTIONS) {
+                comparedPosition = Math.min(comparedPosition, result.decodedPosition());
+            }
+            hasAlternative = true;
+            result.changeCounts().forEach((transactionEnd, changeCount) -> {
+                if (changeCount > maxChangeCounts.getOrDefault(transactionEnd, -1L)) {
+                    maxChangeCounts.put(transactionEnd, changeCount);
+                    namesByTransactionEnd.put(transactionEnd, alternative);
+                }
+            });
+        }
+        if (!hasAlternative) {
+            throw combined.conflict();
+        } else if (namesByTransactionEnd.isEmpty()) {
+            return new Range(List.of(), endPosition);
+        }
+        List<String> firstNames = namesByTransactionEnd.firstEntry().getValue();
+        long rangeEnd = namesByTransactionEnd.firstKey();
+        for (Map.Entry<Long, List<String>> transaction : namesByTransactionEnd.entrySet()) {
+            if (transaction.getKey() > comparedPosition
+                    || !transaction.getValue().equals(firstNames)) {
+                break;
+            }
+            rangeEnd = transaction.getKey();
+        }
+        return new Range(firstNames, rangeEnd);
     }
 
     /** Returns the first position after {@code position} from which {@code name} yields a transaction, or {@link #endPosition}. */
@@ -68,6 +190,8 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
         boolean hasUpperBound = false;
         // No transaction before start is decoded with the publication, and a stream from start fails at failure.
         while (failure != NO_FAILURE && start < endPosition) {
+            // The transaction that fails commits after its change.
+            start = Math.min(Math.max(start, failure), endPosition);
             long candidate = Math.min(start + stepBytes, endPosition);
             long candidateFailure = findImmediateFailure(name, candidate);
             if (candidateFailure == failure) {
@@ -93,37 +217,65 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
     private long findImmediateFailure(String name, long position) throws SQLException, InterruptedException {
         return position >= endPosition
                 ? NO_FAILURE
-                : runProbe(name, position, true).failurePosition();
+                : runProbe(List.of(name), position, 1).failurePosition();
     }
 
-    private Result runProbe(String name, long position, boolean stopsAtFirstCommit)
+    private Result runProbe(List<String> names, long position, long maxTransactionCount)
             throws SQLException, InterruptedException {
         publisher.releaseSlot(entry);
         ChangeDecoder decoder = new ChangeDecoder();
+        NavigableMap<Long, Long> changeCounts = new TreeMap<>();
         long decodedPosition = position;
+        long transactionCount = 0;
+        long changeCount = 0;
+        boolean isInTransaction = false;
         try (Publisher source = new Publisher(entry.definition(), true);
-                ReplicationStream stream = source.openStream(entry, List.of(name), position)) {
-            while (stream.getSentPosition() < endPosition) {
+                ReplicationStream stream = source.openStream(entry, names, position)) {
+            while (Math.max(decodedPosition, stream.getSentPosition()) < endPosition
+                    && transactionCount < maxTransactionCount) {
                 ByteBuffer message = stream.readPending();
                 stream.getInput().releaseMemory();
                 if (message == null) {
                     Thread.sleep(POLL_INTERVAL);
-                } else if (message.get(message.position()) == 'C'
-                        && decoder.decodeMessage(message) instanceof ChangeDecoder.Commit commit) {
-                    decodedPosition = commit.endPosition();
-                    if (stopsAtFirstCommit || decodedPosition >= endPosition) {
-                        return new Result(decodedPosition, NO_FAILURE);
+                    continue;
+                }
+                switch (message.get(message.position())) {
+                    case 'B' -> {
+                        if (decoder.decodeMessage(message) instanceof ChangeDecoder.Begin begin
+                                && begin.commitPosition() >= endPosition) {
+                            return new Result(decodedPosition, NO_FAILURE, null, false, changeCounts);
+                        }
+                        isInTransaction = true;
+                        changeCount = 0;
                     }
+                    case 'I', 'U', 'D', 'T' -> changeCount++;
+                    case 'C' -> {
+                        if (decoder.decodeMessage(message) instanceof ChangeDecoder.Commit commit) {
+                            decodedPosition = commit.endPosition();
+                        }
+                        isInTransaction = false;
+                        if (++transactionCount <= MAX_COUNTED_TRANSACTIONS) {
+                            changeCounts.put(decodedPosition, changeCount);
+                        }
+                    }
+                    default -> {}
                 }
             }
-            return new Result(decodedPosition, NO_FAILURE);
+            return new Result(decodedPosition, NO_FAILURE, null, false, changeCounts);
         } catch (PSQLException error) {
             ServerErrorMessage message = error.getServerErrorMessage();
             Matcher context = CHANGE_POSITION.matcher(message == null ? "" : String.valueOf(message.getWhere()));
-            if (!SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState()) || !context.lookingAt()) {
+            boolean isConflict = SqlState.FEATURE_NOT_SUPPORTED.getCode().equals(error.getSQLState());
+            if (!(isConflict || SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState()))
+                    || !context.lookingAt()) {
                 throw error;
             }
-            return new Result(decodedPosition, Publisher.parsePosition(context.group(1)));
+            return new Result(
+                    decodedPosition,
+                    Publisher.parsePosition(context.group(1)),
+                    isConflict ? error : null,
+                    isInTransaction,
+                    changeCounts);
         }
     }
 }

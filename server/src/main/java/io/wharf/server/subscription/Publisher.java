@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.postgresql.copy.CopyDual;
 import org.postgresql.core.BaseConnection;
@@ -34,6 +35,8 @@ final class Publisher implements AutoCloseable {
     /** For requests that do not wait for the publisher's transactions. */
     private static final int SHORT_TIMEOUT_SECONDS = 60;
 
+    private static final long RELEASE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long RELEASE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int GENERATED_COLUMNS_MAJOR_VERSION = 18;
     private static final int SKIPPED_PUBLICATIONS_MAJOR_VERSION = 18;
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
@@ -66,7 +69,7 @@ final class Publisher implements AutoCloseable {
         source.setLoginTimeout(source.getConnectTimeout());
         source.setSocketTimeout(replicates ? SOCKET_TIMEOUT_SECONDS : SHORT_TIMEOUT_SECONDS);
         source.setOptions(
-                "-c intervalstyle=postgres -c extra_float_digits=3 -c bytea_output=hex -c row_security=off -c statement_timeout=0 -c idle_in_transaction_session_timeout=0 -c idle_session_timeout=0 -c search_path=pg_catalog -c wal_sender_timeout="
+                "-c intervalstyle=postgres -c extra_float_digits=3 -c bytea_output=hex -c row_security=off -c statement_timeout=0 -c idle_in_transaction_session_timeout=0 -c idle_session_timeout=0 -c client_min_messages=warning -c search_path=pg_catalog -c wal_sender_timeout="
                         + ReplicationStream.TIMEOUT.toMillis());
         connection = source.getConnection().unwrap(BaseConnection.class);
         try {
@@ -86,13 +89,9 @@ final class Publisher implements AutoCloseable {
     }
 
     List<PublishedTable> listTables() throws SQLException {
+        requirePublications();
         Map<TableName, PublishedTable> tables = new LinkedHashMap<>();
         for (String publicationName : subscription.publicationNames()) {
-            if (!hasPublication(publicationName)) {
-                throw new WharfException(
-                        SqlState.UNDEFINED_OBJECT,
-                        "publication \"%s\" does not exist on the publisher".formatted(publicationName));
-            }
             // Release 15 lists generated columns, which only release 18 can publish.
             for (List<String> row : runSql(
                     """
@@ -142,13 +141,15 @@ final class Publisher implements AutoCloseable {
         return List.copyOf(tables.values());
     }
 
-    /** Returns whether one of the publications may not have existed yet at the position of the slot, or is absent now. */
+    /** Returns whether one of the publications is absent now, or may have been created or extended since the position of the slot. */
     boolean hasRecentPublication(List<String> publicationNames) throws SQLException {
         for (String name : publicationNames) {
             if (!hasPublication(name)
                     || !runSql("""
-                    SELECT 1 FROM pg_publication p, pg_replication_slots
-                    WHERE pubname = ? AND slot_name = ? AND age(p.xmin) BETWEEN 0 AND age(catalog_xmin)""", name, subscription.getSlotName()).isEmpty()) {
+                    SELECT 1 FROM pg_publication p, pg_replication_slots, LATERAL (
+                        SELECT p.xmin UNION ALL SELECT r.xmin FROM pg_publication_rel r WHERE prpubid = p.oid
+                        UNION ALL SELECT n.xmin FROM pg_publication_namespace n WHERE pnpubid = p.oid) writers (id)
+                    WHERE pubname = ? AND slot_name = ? AND age(writers.id) BETWEEN 0 AND age(catalog_xmin) LIMIT 1""", name, subscription.getSlotName()).isEmpty()) {
                 return true;
             }
         }
@@ -158,6 +159,16 @@ final class Publisher implements AutoCloseable {
     /** Returns whether a stream skips a publication that does not exist at a change's position, instead of failing. */
     boolean skipsAbsentPublications() throws SQLException {
         return connection.getMetaData().getDatabaseMajorVersion() >= SKIPPED_PUBLICATIONS_MAJOR_VERSION;
+    }
+
+    void requirePublications() throws SQLException {
+        for (String name : subscription.publicationNames()) {
+            if (!hasPublication(name)) {
+                throw new WharfException(
+                        SqlState.UNDEFINED_OBJECT,
+                        "publication \"%s\" does not exist on the publisher".formatted(name));
+            }
+        }
     }
 
     boolean hasAbsentPublication(List<String> publicationNames) throws SQLException {
@@ -216,9 +227,16 @@ final class Publisher implements AutoCloseable {
 
     /** Ends the stream of an earlier worker of {@code entry} in the same cluster, whose node may be paused or unreachable. */
     void releaseSlot(SubscriptionStore.Entry entry) throws SQLException {
-        runSql("""
-                SELECT pg_terminate_backend(pid, 5000) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-                WHERE slot_name = ? AND application_name = ?""", subscription.getSlotName(), formatApplicationName(entry));
+        // The timeout argument of pg_terminate_backend waits in steps of 100 ms, and a switch can need hundreds of
+        // streams.
+        long startNanos = System.nanoTime();
+        while (!runSql("""
+                SELECT pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+                WHERE slot_name = ? AND application_name = ?""", subscription.getSlotName(), formatApplicationName(entry))
+                        .isEmpty()
+                && System.nanoTime() - startNanos < RELEASE_TIMEOUT_NANOS) {
+            LockSupport.parkNanos(RELEASE_POLL_NANOS);
+        }
     }
 
     /** Throws unless the slot exists, and has the changes from {@code appliedPosition} on. Any slot suffices for position 0. */

@@ -33,6 +33,7 @@ record Subscription(
     static final String REVERTED_OPTION = "publisher_reverted";
 
     private static final String SWITCHES_OPTION = "publication_switches";
+    private static final String SUPERSEDED_OPTION = "superseded_tables";
 
     /** The initial copy of the table has the transactions that commit before {@code copyPosition}, which is {@link #UNCOPIED} until then. */
     record Table(TableName name, int publisherOid, long copyPosition, long localId) {
@@ -85,7 +86,7 @@ record Subscription(
                 .toList();
     }
 
-    Subscription withSwitches(List<PublicationSwitch> switches) {
+    private Subscription withSwitches(List<PublicationSwitch> switches) {
         return withOptions(Map.of(
                 SWITCHES_OPTION,
                 switches.stream().map(PublicationSwitch::formatText).collect(Collectors.joining(" "))));
@@ -97,7 +98,32 @@ record Subscription(
     }
 
     Subscription withoutFirstSwitch() {
-        return withSwitches(listSwitches().stream().skip(1).toList());
+        List<PublicationSwitch> switches = listSwitches();
+        return switches.size() > 1 ? withSwitches(switches.subList(1, switches.size())) : withoutSwitches();
+    }
+
+    /** Returns the definition for a stream that has passed all switches. */
+    Subscription withoutSwitches() {
+        return withSwitches(List.of()).withTables(listPublishedTables(), List.of());
+    }
+
+    /** Returns the tables without the superseded ones. */
+    List<Table> listPublishedTables() {
+        List<String> supersededOids = Splitter.on(' ').splitToList(options.getOrDefault(SUPERSEDED_OPTION, ""));
+        return tables.stream()
+                .filter(table -> !supersededOids.contains(Integer.toString(table.publisherOid())))
+                .toList();
+    }
+
+    /** The rows of {@code supersededTables} are now published through their partitions or parent. They apply until the last switch. */
+    Subscription withTables(List<Table> publishedTables, List<Table> supersededTables) {
+        return withTables(Stream.concat(publishedTables.stream(), supersededTables.stream())
+                        .toList())
+                .withOptions(Map.of(
+                        SUPERSEDED_OPTION,
+                        supersededTables.stream()
+                                .map(table -> Integer.toString(table.publisherOid()))
+                                .collect(Collectors.joining(" "))));
     }
 
     Subscription withTables(List<Table> newTables) {

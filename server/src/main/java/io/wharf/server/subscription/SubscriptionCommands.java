@@ -79,7 +79,25 @@ final class SubscriptionCommands {
         }
     }
 
+    /** The worker changes the definition too, after a copy or a switch, so the command may have to read it again. */
     void executeCommand(String userName, Consumer<String> notices) throws SQLException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                executeAttempt(userName, notices);
+                return;
+            } catch (WharfException error) {
+                if (error.getSqlState() != SqlState.SERIALIZATION_FAILURE
+                        || command.action() == SubscriptionCommand.Action.CREATE
+                        || attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw error;
+                }
+                session.executeSql("ROLLBACK");
+                cancellation.throwIfCancelled();
+            }
+        }
+    }
+
+    private void executeAttempt(String userName, Consumer<String> notices) throws SQLException {
         boolean creates = command.action() == SubscriptionCommand.Action.CREATE;
         List<SubscriptionStore.Entry> entries = store.hasTables() ? store.listEntries() : List.of();
         Map<String, SubscriptionStore.Entry> entriesByName =
@@ -101,32 +119,28 @@ final class SubscriptionCommands {
             dropSubscription(entry, notices);
         } else {
             Subscription altered = alterDefinition(entry);
+            List<String> oldNames = entry.definition().publicationNames();
             if (!refreshesTables()) {
-                commitChange(() -> store.replaceDefinition(entry, altered));
+                Subscription switched = oldNames.containsAll(altered.publicationNames())
+                        ? altered
+                        : altered.withAddedSwitch(new PublicationSwitch(PublicationSwitch.UNKNOWN_POSITION, oldNames));
+                commitChange(() -> store.replaceDefinition(entry, switched));
                 return;
             }
             try (Publisher publisher = connectPublisher(altered)) {
                 List<Publisher.PublishedTable> tables = callCancellably(publisher, publisher::listTables);
-                Subscription switched = resolveSwitchPosition(entry.definition(), altered, publisher);
+                Subscription refreshed = refreshTables(altered, tables);
+                boolean needsSwitch = !Set.copyOf(oldNames).equals(Set.copyOf(altered.publicationNames()))
+                        || !refreshed.listPublishedTables().equals(refreshed.tables());
+                // A snapshot waits for the open transactions, so none that commits after its position has changes from
+                // before this statement.
+                Subscription switched = needsSwitch
+                        ? altered.withAddedSwitch(
+                                new PublicationSwitch(callCancellably(publisher, publisher::beginSnapshot), oldNames))
+                        : altered;
                 commitChange(() -> store.replaceDefinition(entry, refreshTables(switched, tables)));
             }
         }
-    }
-
-    /** A snapshot waits for the open transactions, so none that commits after its position has changes from before a new publication. */
-    private Subscription resolveSwitchPosition(Subscription old, Subscription altered, Publisher publisher)
-            throws SQLException {
-        if (altered.listSwitches().equals(old.listSwitches())) {
-            return altered;
-        }
-        List<String> addedNames = altered.listSwitches().getLast().listAddedNames(altered.publicationNames());
-        Subscription unswitched = altered.withSwitches(old.listSwitches());
-        return callCancellably(
-                publisher,
-                () -> publisher.hasRecentPublication(addedNames)
-                        ? unswitched.withAddedSwitch(
-                                new PublicationSwitch(publisher.beginSnapshot(), old.publicationNames()))
-                        : unswitched);
     }
 
     private void createSubscription(String userName, Consumer<String> notices) throws SQLException {
@@ -237,10 +251,7 @@ final class SubscriptionCommands {
         if (command.action() == SubscriptionCommand.Action.SET_CONNECTION) {
             return altered.withOptions(Map.of(Subscription.REVERTED_OPTION, "false"));
         }
-        return old.publicationNames().containsAll(publicationNames)
-                ? altered
-                : altered.withAddedSwitch(
-                        new PublicationSwitch(PublicationSwitch.UNKNOWN_POSITION, old.publicationNames()));
+        return altered;
     }
 
     private boolean refreshesTables() {
@@ -340,7 +351,8 @@ final class SubscriptionCommands {
                     name -> !session.executeSql("SELECT 1 FROM %s LIMIT 1".formatted(name.formatSql()))
                             .isEmpty()));
         }
-        return subscription.withTables(tables);
+        return subscription.withTables(
+                tables, TableMapping.listSupersededTables(oldTables, tables, session.peekCatalog()));
     }
 
     /** Each batch of the subscription's worker changes the same row as {@code change}. */

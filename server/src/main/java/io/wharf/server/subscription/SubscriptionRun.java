@@ -46,6 +46,8 @@ final class SubscriptionRun implements AutoCloseable {
     private long checkNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
     private long sourceMicros;
     private boolean isInTransaction;
+    private boolean hasRemainingRange;
+    private volatile boolean needsSingleCommit;
 
     /** Each source transaction that commits before {@code isolationPosition} gets a commit of its own. */
     SubscriptionRun(
@@ -68,6 +70,15 @@ final class SubscriptionRun implements AutoCloseable {
 
     boolean isPublisherReverted() {
         return isPublisherBehind || (reader != null && reader.isPublisherReverted());
+    }
+
+    /** Returns whether this run could not commit at a change of publications. {@link #copyTables} passes all of them in one commit. */
+    boolean needsSingleCommit() {
+        return needsSingleCommit;
+    }
+
+    boolean hasRemainingRange() {
+        return hasRemainingRange;
     }
 
     /** Returns a position past the transactions that this run has read, unless it has committed all of them or did not group them. */
@@ -98,7 +109,6 @@ final class SubscriptionRun implements AutoCloseable {
                 .copyTables(entry.definition().listUncopiedTables());
         publisher.close();
         Subscription copied = entry.definition()
-                .withSwitches(List.of())
                 .withTables(entry.definition().tables().stream()
                         .map(table -> table.copyPosition() == Subscription.UNCOPIED
                                 ? table.withCopyPosition(position)
@@ -107,12 +117,15 @@ final class SubscriptionRun implements AutoCloseable {
         ChangeReader.BatchEnd end;
         if (hasCopiedTables) {
             for (PublicationProbe.Range range : ranges) {
-                history = range.publicationNames().isEmpty()
-                        ? StreamHistory.createEmpty(history.systemId(), List.of(), range.endPosition())
-                        : catchUp(copied, history, range.publicationNames(), range.endPosition())
-                                .history();
+                if (!range.publicationNames().isEmpty()) {
+                    var _ = catchUp(copied, history, range.publicationNames(), range.endPosition());
+                }
+                history = StreamHistory.createEmpty(history.systemId(), List.of(), range.endPosition());
             }
             end = catchUp(copied, history, copied.publicationNames(), position);
+            while (end.history().position() < fetchedValues.getMinCommitPosition()) {
+                end = catchUp(copied, end.history(), copied.publicationNames(), fetchedValues.getMinCommitPosition());
+            }
         } else {
             end = new ChangeReader.BatchEnd(
                     StreamHistory.createEmpty(history.systemId(), copied.publicationNames(), position),
@@ -122,7 +135,7 @@ final class SubscriptionRun implements AutoCloseable {
         fetchedValues.finishTransaction();
         session.leaveOwner();
         store.advancePosition(entry, committedPosition, end.history(), end.sourceMicros(), true);
-        store.replaceDefinition(entry, copied);
+        store.replaceDefinition(entry, copied.withoutSwitches());
         session.executeSql("COMMIT");
     }
 
@@ -147,8 +160,8 @@ final class SubscriptionRun implements AutoCloseable {
     }
 
     /**
-     * Opens the stream, and applies the transactions that the publisher had committed by then. Returns false if that has changed
-     * the definition, which ends this run.
+     * Opens the stream, and applies the transactions that the publisher had committed by then. Returns false if a switch is
+     * pending, of which a run applies one range. The last range changes the definition.
      */
     boolean applyBacklog() throws SQLException, InterruptedException, ExecutionException {
         StreamHistory history = verifyPublisher();
@@ -195,42 +208,53 @@ final class SubscriptionRun implements AutoCloseable {
                 }
             }
         }
-        store.commitDefinition(entry, endPosition < switchPosition ? definition : definition.withoutFirstSwitch());
+        hasRemainingRange = endPosition < switchPosition;
+        if (hasRemainingRange) {
+            progressListener.run();
+        } else {
+            store.commitDefinition(entry, definition.withoutFirstSwitch());
+        }
         return false;
     }
 
     /** Returns the publications of a stream from {@code position}, which is before the first switch of {@code definition}. */
     private PublicationProbe.Range findRange(Subscription definition, long position)
             throws SQLException, InterruptedException {
-        List<String> names = selectPublications(definition);
-        long switchPosition = getSwitchPosition(definition);
-        if (publisher.skipsAbsentPublications()) {
-            return new PublicationProbe.Range(names, switchPosition);
-        }
-        PublicationProbe.Range range = new PublicationProbe(entry, publisher, switchPosition)
-                .findRange(names, definition.listSwitches().getFirst().previousNames(), position);
+        PublicationSwitch firstSwitch = definition.listSwitches().getFirst();
+        List<List<String>> lists = Stream.concat(
+                        definition.listSwitches().stream().map(PublicationSwitch::previousNames),
+                        Stream.of(definition.publicationNames()))
+                .toList();
+        PublicationProbe.Range range = new PublicationProbe(entry, publisher, getSwitchPosition(definition))
+                .findRange(
+                        selectPublications(definition),
+                        firstSwitch.previousNames(),
+                        firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION ? lists.reversed() : lists,
+                        position);
         publisher.releaseSlot(entry);
         return range;
     }
 
-    /** The publisher looks a publication up as of each change, so a new one fails or omits the changes from before its creation. */
+    /**
+     * Returns the publications for the transactions before the first switch. The publisher looks them up as of each change, so the next
+     * ones may omit such a change. They are added only if they may have taken over at an unknown position.
+     */
     private List<String> selectPublications(Subscription definition) throws SQLException {
         List<PublicationSwitch> switches = definition.listSwitches();
         if (switches.isEmpty()) {
             return definition.publicationNames();
         }
         PublicationSwitch firstSwitch = switches.getFirst();
+        List<String> previousNames = firstSwitch.previousNames();
+        boolean isPositionUnknown = firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION;
+        if (!isPositionUnknown && !publisher.hasAbsentPublication(previousNames)) {
+            return previousNames;
+        }
         List<String> nextNames = selectPublications(definition.withoutFirstSwitch());
         List<String> addedNames = firstSwitch.listAddedNames(nextNames);
-        if (!publisher.hasRecentPublication(addedNames)) {
-            return nextNames;
-        }
-        List<String> previousNames = firstSwitch.previousNames();
-        // Without the statement's position, the added publications may apply to any change of the backlog.
-        boolean isPositionUnknown = firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION;
-        return isPositionUnknown || publisher.hasAbsentPublication(previousNames)
-                ? Stream.concat(previousNames.stream(), addedNames.stream()).toList()
-                : previousNames;
+        return isPositionUnknown && !publisher.hasRecentPublication(addedNames)
+                ? nextNames
+                : Stream.concat(previousNames.stream(), addedNames.stream()).toList();
     }
 
     /** Returns the position up to which {@link #selectPublications} applies. A later switch bounds an unknown position. */
@@ -266,9 +290,8 @@ final class SubscriptionRun implements AutoCloseable {
         publisher.releaseSlot(entry);
         long slotPosition = publisher.checkSlot(appliedPosition).position();
         checkedPosition = identity.flushPosition();
-        // A transaction that is still open may have a change from before a publication, at which a stream would fail.
-        boolean awaitsTransactions = !publisher.skipsAbsentPublications()
-                && entry.definition().listSwitches().stream()
+        // A transaction that is still open may have a change from before a publication, which that publication lacks.
+        boolean awaitsTransactions = entry.definition().listSwitches().stream()
                         .anyMatch(pending -> pending.position() == PublicationSwitch.UNKNOWN_POSITION)
                 && publisher.hasRecentPublication(entry.definition().publicationNames());
         catchUpPosition = awaitsTransactions ? publisher.awaitOpenTransactions() : identity.flushPosition();
@@ -308,6 +331,13 @@ final class SubscriptionRun implements AutoCloseable {
                 return !lastApplication.isDone();
             });
             awaitApplication(application, changes.getStream());
+            if (input.consumeNotice() && entry.definition().listSwitches().isEmpty()) {
+                // PostgreSQL 18 only warns of an absent publication. The one that will replace it may have the skipped
+                // changes.
+                try (Publisher source = new Publisher(entry.definition(), false)) {
+                    source.requirePublications();
+                }
+            }
             application = executor.submit(() -> applyBatch(changes, batch), true);
             ChangeReader.BatchEnd end = batch.end();
             boolean isLast = end != null && end.history().position() >= endPosition;
@@ -348,12 +378,23 @@ final class SubscriptionRun implements AutoCloseable {
         long minCommitPosition = changes.requestBatchEnd(fetchedValues.getMinCommitPosition());
         isInTransaction = end == null || end.history().position() < minCommitPosition;
         if (end != null && !isInTransaction) {
+            if (end.history().position() < fetchedValues.getMinCommitPosition()) {
+                needsSingleCommit = true;
+                throw new WharfException(
+                        SqlState.SERIALIZATION_FAILURE, "a large value was read after the change of publications");
+            }
             fetchedValues.finishTransaction();
             // While the publisher decodes a large transaction, the stream is idle but not current.
             boolean hasProgress = !end.isIdle() || end.history().position() >= expectedPosition;
             sourceMicros = hasProgress ? end.sourceMicros() : sourceMicros;
             session.leaveOwner();
-            store.advancePosition(entry, committedPosition, end.history(), sourceMicros, hasProgress);
+            // The publisher caches publications, so a new stream may not repeat a transaction that was open while they
+            // changed.
+            StreamHistory history = entry.definition().listSwitches().isEmpty()
+                    ? end.history()
+                    : StreamHistory.createEmpty(
+                            end.history().systemId(), List.of(), end.history().position());
+            store.advancePosition(entry, committedPosition, history, sourceMicros, hasProgress);
             session.executeSql("COMMIT");
             committedPosition = end.history().position();
             if (hasProgress) {

@@ -46,6 +46,7 @@ final class SubscriptionWorker {
     private final AttemptRecorder attempts;
     private final Thread thread;
     private long isolationPosition;
+    private boolean needsSingleCommit;
     private volatile boolean stopped;
     private volatile long retryMillis = MIN_RETRY_MILLIS;
     private volatile @Nullable AutoCloseable runCanceller;
@@ -74,7 +75,8 @@ final class SubscriptionWorker {
     private void runUntilStopped() {
         while (!stopped) {
             long startNanos = System.nanoTime();
-            boolean copiesTables = !entry.definition().listUncopiedTables().isEmpty();
+            boolean copiesTables = needsSingleCommit
+                    || !entry.definition().listUncopiedTables().isEmpty();
             try (LocalSession session = sessions.get();
                     Publisher publisher = new Publisher(entry.definition(), true)) {
                 runCanceller = () -> {
@@ -95,7 +97,7 @@ final class SubscriptionWorker {
         }
     }
 
-    /** Returns true after a failure, and false if the run has changed the definition, for which another worker takes over. */
+    /** Returns true if another run must follow, and false if the run has changed the definition, for which another worker takes over. */
     private boolean tryRun(Publisher publisher, LocalSession session, boolean copiesTables) {
         SubscriptionRun run =
                 new SubscriptionRun(entry, publisher, session, isolationPosition, () -> retryMillis = MIN_RETRY_MILLIS);
@@ -107,11 +109,13 @@ final class SubscriptionWorker {
                 });
             }
             // Only the end of the backlog shows that the run is past whatever has ended an earlier node.
-            return runAttempt(run::applyBacklog)
-                    && runAttempt(() -> {
-                        run.applyStream(Long.MAX_VALUE);
-                        return false;
-                    });
+            if (!runAttempt(run::applyBacklog)) {
+                return run.hasRemainingRange();
+            }
+            return runAttempt(() -> {
+                run.applyStream(Long.MAX_VALUE);
+                return false;
+            });
         } catch (RuntimeException failure) {
             Throwable error = failure;
             while (error instanceof CompletionException || error instanceof ExecutionException) {
@@ -120,9 +124,11 @@ final class SubscriptionWorker {
             boolean retriesSeparately = !copiesTables
                     && !run.isPublisherReverted()
                     && run.getUncommittedPosition() != 0
-                    && error instanceof WharfException local
-                    && !local.getSqlState().getCode().matches("(08|40|57).*");
-            if (retriesSeparately) {
+                    && (error instanceof WharfException || error instanceof SQLException)
+                    && !getErrorCode(error).matches("(08|40|57).*");
+            if (run.needsSingleCommit()) {
+                needsSingleCommit = true;
+            } else if (retriesSeparately) {
                 // The transactions before the failing one must commit, because its remedy may not suit them.
                 isolationPosition = run.getUncommittedPosition();
             } else {
@@ -150,11 +156,7 @@ final class SubscriptionWorker {
         } else if (!(error instanceof WharfException || error instanceof SQLException)) {
             FatalErrors.reportFailure(error);
         }
-        String code = error instanceof WharfException local
-                ? local.getSqlState().getCode()
-                : error instanceof SQLException remote
-                        ? String.valueOf(remote.getSQLState())
-                        : SqlState.INTERNAL_ERROR.getCode();
+        String code = getErrorCode(error);
         String message = code + ": "
                 + (error instanceof WharfException local
                         ? Stream.of(local.getMessage(), local.getDetail(), local.getContext(), local.getHint())
@@ -184,6 +186,14 @@ final class SubscriptionWorker {
                     entry.definition().name(),
                     recordingError.getMessage());
         }
+    }
+
+    private static String getErrorCode(Throwable error) {
+        return error instanceof WharfException local
+                ? local.getSqlState().getCode()
+                : error instanceof SQLException remote
+                        ? String.valueOf(remote.getSQLState())
+                        : SqlState.INTERNAL_ERROR.getCode();
     }
 
     /** A message can quote a value of any size. */

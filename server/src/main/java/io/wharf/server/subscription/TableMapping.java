@@ -6,6 +6,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,7 @@ final class TableMapping {
     private final LocalSession session;
     private final PublisherCatalog publisher;
     private final Set<Rename> verifiedRenames = new HashSet<>();
+    private final Map<Integer, List<Subscription.Table>> overlappingTablesByOid = new HashMap<>();
 
     TableMapping(List<Subscription.Table> tables, LocalSession session, PublisherCatalog publisher) {
         this.tablesByOid = Maps.uniqueIndex(tables, Subscription.Table::publisherOid);
@@ -81,6 +83,59 @@ final class TableMapping {
                             "Delete its rows first. If they equal the publisher's, refresh WITH (copy_data = false).");
         }
         return new Subscription.Table(name, oid, copiesData ? Subscription.UNCOPIED : 0, local.id());
+    }
+
+    /** Returns those of {@code oldTables} whose rows {@code newTables} continue without a copy, through their partitions or parent. */
+    static List<Subscription.Table> listSupersededTables(
+            List<Subscription.Table> oldTables, List<Subscription.Table> newTables, SchemaCatalog catalog) {
+        List<Subscription.Table> supersededTables = new ArrayList<>();
+        for (Subscription.Table old : oldTables) {
+            if (old.copyPosition() == Subscription.UNCOPIED
+                    || newTables.stream()
+                            .anyMatch(table ->
+                                    table.publisherOid() == old.publisherOid() || table.localId() == old.localId())) {
+                continue;
+            }
+            List<Subscription.Table> successors = listOverlappingTables(old, newTables, catalog);
+            long uncopiedCount = successors.stream()
+                    .filter(table -> table.copyPosition() == Subscription.UNCOPIED)
+                    .count();
+            if (uncopiedCount == successors.size()) {
+                continue;
+            } else if (uncopiedCount > 0) {
+                throw new WharfException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "cannot copy some partitions of %s while changes of the whole table are not applied"
+                                        .formatted(old.name().formatSql()))
+                        .withHint("Refresh once the subscription has applied its backlog.");
+            }
+            supersededTables.add(old);
+        }
+        return supersededTables;
+    }
+
+    /** Returns those of {@code tables} that are, in Wharf, the parent or a partition of {@code table}. */
+    private static List<Subscription.Table> listOverlappingTables(
+            Subscription.Table table, Collection<Subscription.Table> tables, SchemaCatalog catalog) {
+        long storageId = getStorageId(table, catalog);
+        return tables.stream()
+                .filter(other -> other.localId() != table.localId()
+                        && (storageId == table.localId() ? getStorageId(other, catalog) : other.localId()) == storageId)
+                .toList();
+    }
+
+    private static long getStorageId(Subscription.Table table, SchemaCatalog catalog) {
+        return catalog.findRelation(table.localId()).orElse(null) instanceof TableDefinition local
+                ? catalog.getStorageTable(local).id()
+                : table.localId();
+    }
+
+    /** Returns the other subscribed tables whose changes can be to the rows of the publisher's table {@code oid}. */
+    List<Subscription.Table> listOverlappingTables(int oid) {
+        return overlappingTablesByOid.computeIfAbsent(
+                oid,
+                _ -> listOverlappingTables(
+                        Objects.requireNonNull(tablesByOid.get(oid)), tablesByOid.values(), session.peekCatalog()));
     }
 
     /** Returns the local table of the publisher's table {@code oid}, which had {@code publishedName} at the time of a change. */

@@ -1,0 +1,248 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.wharf.cluster.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of a subscription's publications during a backlog. {@link Postgres17SubscriptionTest} repeats them on that release. */
+class PublicationSwitchTest extends SubscriptionTestBase {
+    private static final int RANDOM_SWITCH_COUNT = 5;
+    private static final String PARTITIONED_TABLE_SQL = """
+            CREATE TABLE events (id int PRIMARY KEY, version int) PARTITION BY RANGE (id);
+            CREATE TABLE events_low PARTITION OF events FOR VALUES FROM (0) TO (10);
+            CREATE TABLE events_high PARTITION OF events DEFAULT""";
+
+    private int lastRowId;
+
+    @BeforeEach
+    void createDisabledSubscription() throws SQLException {
+        executeOnBoth("CREATE TABLE orders (id int); CREATE TABLE items (id int); CREATE TABLE markers (id int)");
+        createSubscription("TABLE markers, orders WHERE (id < 1000)");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+    }
+
+    @AfterEach
+    void disableSubscription() throws SQLException {
+        alterSubscription("DISABLE");
+    }
+
+    @Test
+    void keepsTheBacklogOfATableThatMovesToARetainedPublication() throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        alterSubscription("ADD PUBLICATION second");
+        alterSubscription("ENABLE");
+        awaitMarker();
+        alterSubscription("DISABLE");
+        insertOrders(1, 2);
+        executeOnSource("ALTER PUBLICATION second ADD TABLE orders");
+        alterSubscription("DROP PUBLICATION changes");
+        insertOrders(3, 4);
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+    }
+
+    @Test
+    void stopsUntilARenamedPublicationIsSet() throws SQLException {
+        insertOrders(1, 2);
+        executeOnSource("ALTER PUBLICATION changes RENAME TO second");
+        insertOrders(3, 4);
+        alterSubscription("ENABLE");
+        awaitError("publication \"changes\" does not exist");
+        assertThat(readRows(target, "TABLE orders")).containsExactly("1", "2");
+        alterSubscription("SET PUBLICATION second");
+
+        assertAllRowsApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesAColumnList(boolean refreshes) throws SQLException {
+        executeOnBoth("ALTER TABLE orders ADD note text");
+        executeOnSource("ALTER PUBLICATION changes SET TABLE markers, orders (id)");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
+            executeOnSource("CREATE PUBLICATION second FOR TABLE markers, orders (id, note)");
+            insertOrders(2, 3);
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        alterSubscription("SET PUBLICATION second WITH (refresh = %s)".formatted(refreshes));
+        executeOnSource("INSERT INTO orders VALUES (4, 'published')");
+        executeOnSource("DROP PUBLICATION changes");
+        alterSubscription("ENABLE");
+
+        awaitMarker();
+        assertThat(readRows(target, "TABLE orders")).containsExactly("1|null", "2|null", "3|null", "4|published");
+    }
+
+    @Test
+    void resumesOnceOneOfTwoColumnListsIsDropped() throws SQLException {
+        executeOnBoth("ALTER TABLE orders ADD note text");
+        executeOnSource("CREATE PUBLICATION second FOR TABLE items");
+        alterSubscription("ADD PUBLICATION second WITH (copy_data = false)");
+        executeOnSource("ALTER PUBLICATION second SET TABLE orders (id)");
+        insertOrders(1, 2);
+        alterSubscription("ENABLE");
+        awaitError("different column lists");
+        alterSubscription("DROP PUBLICATION second");
+
+        awaitMarker();
+        awaitSameRows("TABLE orders");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheBacklogOfPartitionsWhenThePublicationChangesToTheRoot(boolean wasViaRoot) throws SQLException {
+        executeOnBoth(PARTITIONED_TABLE_SQL);
+        String optionSql = "ALTER PUBLICATION changes SET (publish_via_partition_root = %s)";
+        executeOnSource("ALTER PUBLICATION changes ADD TABLE events;" + optionSql.formatted(wasViaRoot));
+        alterSubscription("REFRESH PUBLICATION WITH (copy_data = false)");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO events VALUES (1, 1)");
+            executeOnSource(optionSql.formatted(!wasViaRoot));
+            executeOnSource("INSERT INTO events VALUES (2, 1)");
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        executeOnSource("UPDATE events SET version = 2");
+        alterSubscription("REFRESH PUBLICATION WITH (copy_data = false)");
+        alterSubscription("ENABLE");
+
+        awaitMarker();
+        assertThat(readRows(target, "TABLE events")).containsExactly("1|2", "2|2");
+        assertThat(readRows(target, "SELECT srrelid FROM pg_subscription_rel")).hasSize(wasViaRoot ? 4 : 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesARowWithALargeValueThatEntersTheRowFilterBeforeASwitchOrCopy(boolean copiesTable) throws SQLException {
+        executeOnBoth("CREATE TABLE notes (id int, tenant int, note text, PRIMARY KEY (id, tenant))");
+        executeOnSource("""
+                ALTER TABLE notes ALTER note SET STORAGE EXTERNAL; INSERT INTO notes VALUES (1, 1, repeat('x', 9000));
+                ALTER PUBLICATION changes ADD TABLE notes WHERE (tenant > 1); CREATE PUBLICATION second FOR TABLE items""");
+        alterSubscription("REFRESH PUBLICATION WITH (copy_data = false)");
+        executeOnSource("UPDATE notes SET tenant = 2");
+        alterSubscription("ADD PUBLICATION second WITH (copy_data = %s)".formatted(copiesTable));
+        if (copiesTable) {
+            // The default delays the copy between its snapshot and the changes of the other tables.
+            TestCluster.executeSql(
+                    target,
+                    "ALTER TABLE items ADD delay text; ALTER TABLE items ALTER delay SET DEFAULT pg_sleep(2)::text");
+            executeOnSource("INSERT INTO items VALUES (1)");
+            alterSubscription("ENABLE");
+            String lockQuery = "SELECT 1 FROM pg_locks WHERE relation = 'items'::regclass";
+            await().atMost(TIMEOUT)
+                    .until(() -> !readRows(source, lockQuery).isEmpty()
+                            || !readRows(target, "TABLE items").isEmpty());
+            executeOnSource("UPDATE notes SET id = 2");
+        } else {
+            executeOnSource("UPDATE notes SET id = 2");
+            alterSubscription("ENABLE");
+        }
+
+        awaitMarker();
+        awaitSameRows("SELECT id, tenant, md5(note) FROM notes");
+        assertThat(readRows(target, "SELECT apply_error_count + sync_error_count FROM pg_stat_subscription_stats"))
+                .containsExactly("0");
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("wharf.publicationSeedCount", 3));
+    }
+
+    /** Each row of {@code filtered} is in only the publication that applies at its insert, so no other one can supply it. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void losesNoChangeAtRandomSwitches(long seed) throws SQLException {
+        SplittableRandom random = new SplittableRandom(seed);
+        executeOnBoth("CREATE TABLE filtered (id int, generation int, note text);" + PARTITIONED_TABLE_SQL);
+        executeOnSource("ALTER PUBLICATION changes ADD TABLE events, filtered WHERE (generation = 0)");
+        alterSubscription("REFRESH PUBLICATION WITH (copy_data = false)");
+        List<String> tableNames = new ArrayList<>(List.of("markers", "events"));
+        String oldName = "changes";
+        boolean isViaRoot = false;
+        for (int generation = 1; generation <= RANDOM_SWITCH_COUNT; generation++) {
+            String name = "generation_" + generation;
+            boolean refreshes = random.nextBoolean();
+            boolean isCreatedEmpty = random.nextBoolean();
+            int dropStep = random.nextInt(3);
+            isViaRoot = refreshes ? random.nextBoolean() : isViaRoot;
+            String tables = "TABLE %s, filtered (id, generation%s) WHERE (generation = %d)"
+                    .formatted(String.join(", ", tableNames), random.nextBoolean() ? ", note" : "", generation);
+            writeRandomRows(random, generation - 1);
+            executeOnSource("CREATE PUBLICATION %s %s".formatted(name, isCreatedEmpty ? "" : "FOR " + tables));
+            writeRandomRows(random, generation - 1);
+            if (isCreatedEmpty) {
+                executeOnSource("ALTER PUBLICATION %s ADD %s".formatted(name, tables));
+            }
+            executeOnSource("ALTER PUBLICATION %s SET (publish_via_partition_root = %s)".formatted(name, isViaRoot));
+            if (dropStep == 0) {
+                executeOnSource("DROP PUBLICATION " + oldName);
+                writeRandomRows(random, generation);
+            }
+            alterSubscription("SET PUBLICATION %s WITH (refresh = %s, copy_data = false)".formatted(name, refreshes));
+            writeRandomRows(random, generation);
+            if (dropStep == 1) {
+                executeOnSource("DROP PUBLICATION " + oldName);
+            }
+            if (random.nextInt(5) == 0) {
+                String tableName = "copied_" + generation;
+                tableNames.add(tableName);
+                executeOnBoth("CREATE TABLE %s (id int)".formatted(tableName));
+                executeOnSource("INSERT INTO %1$s VALUES (1); ALTER PUBLICATION %2$s ADD TABLE %1$s"
+                        .formatted(tableName, name));
+                alterSubscription("REFRESH PUBLICATION");
+            }
+            alterSubscription(random.nextInt(4) == 0 ? "ENABLE" : "DISABLE");
+            oldName = name;
+        }
+        alterSubscription("ENABLE");
+
+        // Before PostgreSQL 18, the search for the dropped publications takes hundreds of streams.
+        executeOnSource("INSERT INTO markers VALUES (0)");
+        await().atMost(TIMEOUT.multipliedBy(3))
+                .untilAsserted(() -> assertThat(readRows(target, "TABLE markers"))
+                        .as("%s", readRows(target, "SELECT last_error FROM pg_stat_subscription"))
+                        .contains("0"));
+        tableNames.add("(SELECT id, generation FROM filtered)");
+        for (String tableName : tableNames) {
+            String query = "SELECT * FROM %s source".formatted(tableName);
+            assertThat(readRows(target, query)).as(query).isEqualTo(readRows(source, query));
+        }
+    }
+
+    private void writeRandomRows(SplittableRandom random, int generation) throws SQLException {
+        for (int remainingCount = random.nextInt(4); remainingCount > 0; remainingCount--) {
+            executeOnSource("""
+                    INSERT INTO filtered VALUES (%1$d, %2$d); INSERT INTO events VALUES (%1$d, 0);
+                    UPDATE events SET version = version + 1 WHERE id = %3$d""".formatted(++lastRowId, generation, 1 + random.nextInt(lastRowId)));
+        }
+    }
+
+    void assertAllRowsApplied() throws SQLException {
+        awaitMarker();
+        String query = "TABLE orders UNION ALL TABLE items";
+        assertThat(readRows(target, query)).as("the rows of the publisher").isEqualTo(readRows(source, query));
+    }
+
+    /** Each row has a transaction of its own. */
+    void insertOrders(int firstId, int lastId) throws SQLException {
+        for (int id = firstId; id <= lastId; id++) {
+            executeOnSource("INSERT INTO orders VALUES (%d)".formatted(id));
+        }
+    }
+}
