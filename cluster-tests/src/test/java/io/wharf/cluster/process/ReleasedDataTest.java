@@ -37,7 +37,7 @@ class ReleasedDataTest {
     private static final String NODE_ID = "ingest-0";
 
     @ParameterizedTest
-    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "9d61dbd5", "e493ee98", "2d38bc9f", "13aa3cd3"})
+    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "9d61dbd5", "e493ee98", "2d38bc9f", "13aa3cd3", "e86d9ad0"})
     void readsWritesAndRestartsReleasedData(String commitId, @TempDir Path directory) throws Exception {
         unpackFixture(commitId, Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest", "maintenance")) {
