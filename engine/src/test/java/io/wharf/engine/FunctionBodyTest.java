@@ -3,6 +3,12 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import io.wharf.data.RelationDefinition;
+import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.proto.RelationRecord;
 import com.google.common.collect.Iterables;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
@@ -39,13 +45,59 @@ class FunctionBodyTest extends AccessTestBase {
 
     /** Stores each function as an earlier release did. */
     private void removeResolutions() {
+        replaceFunctions(function -> function.withResolution(null));
+    }
+
+    private void replaceFunctions(Function<FunctionDefinition, RelationDefinition> mapper) {
         Database database = cluster.openDatabase(databaseName);
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
             List<SchemaChange> changes = new ArrayList<>();
             Iterables.filter(pin.getState().getCatalog().getRelations(), FunctionDefinition.class)
-                    .forEach(function -> changes.add(new SchemaChange.AlterRelation(function.withResolution(null))));
+                    .forEach(function -> changes.add(new SchemaChange.AlterRelation(mapper.apply(function))));
             database.commitTransaction(Workspace.begin(pin.getState()).applySchemaChanges(changes), Workspace::rebase);
         }
+    }
+
+    /** Passes each function through the fields that 13aa3cd3 keeps in a checkpoint. */
+    private void removeResolutionFields() {
+        replaceFunctions(function -> {
+            RelationRecord.Builder stored = DefinitionEncoding.encodeRelation(function).toBuilder();
+            stored.getFunctionBuilder().clearResolutionKind().clearResolvedSql().clearDependencies();
+            return DefinitionEncoding.decodeRelation(stored.build());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resolutionSurvivesACheckpointOfAnEarlierRelease(boolean isFromEarlierRelease) {
+        if (isFromEarlierRelease) {
+            removeResolutions();
+        }
+        local.execute("ALTER TABLE members ADD tenant int DEFAULT 2, ADD code name DEFAULT 'B'");
+        removeResolutionFields();
+
+        assertThat(remote.queryValue(CALL_SQL)).isEqualTo("20|a1");
+    }
+
+    /** Such a node keeps the resolution, which then names a relation or column that no longer exists. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE members; CREATE TABLE public.members AS SELECT 1 AS tenant_id, 7 AS weight",
+                "ALTER TABLE members DROP weight; ALTER TABLE members ADD weight int DEFAULT 7"
+            })
+    void bodyFollowsNamesAfterADropByAnEarlierRelease(String replacementSql) {
+        Map<Long, FunctionDefinition> originals = new HashMap<>();
+        replaceFunctions(function -> {
+            originals.put(function.id(), function);
+            return function.withResolution(null);
+        });
+        local.execute(replacementSql);
+        replaceFunctions(function -> originals.get(function.id()));
+        assertThat(remote.queryValue(CALL_SQL)).isEqualTo("14|a1");
+
+        local.execute("ALTER TABLE members ADD tenant int DEFAULT 2");
+        assertThat(remote.queryValue(CALL_SQL)).isEqualTo("14|a1");
     }
 
     @ParameterizedTest

@@ -106,8 +106,9 @@ public final class FunctionBodies {
         });
     }
 
-    /** Returns the resolution that a dump of {@code function} must keep, if its body is not looked up at each call. */
-    public static Optional<Resolution> findResolution(FunctionDefinition function, BindEnvironment environment) {
+    /** Returns the resolution that a dump of the function {@code stored} must keep, if its body is not looked up at each call. */
+    public static Optional<Resolution> findResolution(FunctionDefinition stored, BindEnvironment environment) {
+        FunctionDefinition function = removeBrokenResolution(stored, environment.catalog());
         return lacksResolution(function) && isReturnBody(function)
                 ? tryResolve(function, Resolution.Kind.INFERRED, environment)
                 : function.findFixedNames();
@@ -121,6 +122,24 @@ public final class FunctionBodies {
                     ? "RETURN " + sql.substring(RETURN_PREFIX.length())
                     : "BEGIN ATOMIC\n " + sql + ";\nEND";
         });
+    }
+
+    /** A node of 13aa3cd3 drops what a resolution names without removing that. As on such a node, the names of the body then apply again. */
+    static FunctionDefinition removeBrokenResolution(FunctionDefinition function, SchemaCatalog catalog) {
+        return function.findFixedNames()
+                        .filter(resolution -> !isIntact(resolution, catalog))
+                        .isPresent()
+                ? function.withResolution(null)
+                : function;
+    }
+
+    private static boolean isIntact(Resolution resolution, SchemaCatalog catalog) {
+        return ObjectReferences.streamIds(resolution.sql())
+                        .allMatch(id -> catalog.findRelation(id).isPresent())
+                && resolution.dependencies().stream()
+                        .allMatch(dependency -> catalog.findRelation(dependency.relationId())
+                                .filter(relation -> dependency.hasSameUsedColumns(relation, relation))
+                                .isPresent());
     }
 
     static boolean lacksResolution(FunctionDefinition function) {
@@ -192,7 +211,8 @@ public final class FunctionBodies {
             }
         }
         List<SchemaChange> changes = new ArrayList<>(ddl.changes());
-        for (FunctionDefinition function : Iterables.filter(catalog.getRelations(), FunctionDefinition.class)) {
+        for (FunctionDefinition stored : Iterables.filter(catalog.getRelations(), FunctionDefinition.class)) {
+            FunctionDefinition function = removeBrokenResolution(stored, catalog);
             Resolution resolution = lacksResolution(function)
                             && changedNames.stream().anyMatch(function.bodySql().toLowerCase(Locale.ROOT)::contains)
                     ? tryResolve(function, Resolution.Kind.INFERRED, context.getEnvironment())
@@ -203,7 +223,7 @@ public final class FunctionBodies {
                     && isObsolete(resolution, function, changedRelations)) {
                 resolution = null;
             }
-            if (!Objects.equals(resolution, function.resolution()) && !changedRelations.containsKey(function.id())) {
+            if (!Objects.equals(resolution, stored.resolution()) && !changedRelations.containsKey(function.id())) {
                 changes.add(new SchemaChange.AlterRelation(function.withResolution(resolution)));
                 context.getCascadedRelationIds().add(function.id());
             }

@@ -327,8 +327,10 @@ final class FunctionCalls {
         return Scope.createForArguments(Namespace.of(function.functionName(), fields));
     }
 
-    /** Binds the query of {@code function}, with the caller's privileges. */
-    static BoundQuery bindBody(BindContext context, FunctionDefinition function, List<Expression> arguments) {
+    /** Binds the query of the function {@code stored}, with the caller's privileges. */
+    static BoundQuery bindBody(BindContext context, FunctionDefinition stored, List<Expression> arguments) {
+        FunctionDefinition function = FunctionBodies.removeBrokenResolution(
+                stored, context.getEnvironment().catalog());
         List<ParsedStatement> statements = Parser.parseStatements(function.findFixedNames()
                 .map(FunctionDefinition.Resolution::sql)
                 .orElse(function.bodySql()));

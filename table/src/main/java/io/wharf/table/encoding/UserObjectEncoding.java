@@ -1,5 +1,9 @@
 package io.wharf.table.encoding;
 
+import java.util.Base64;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import com.google.common.collect.Lists;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.TypeDefinition;
@@ -32,13 +36,42 @@ final class UserObjectEncoding {
                         .setBodySql(function.bodySql())
                         .addAllSearchPath(function.searchPath());
                 Optional.ofNullable(function.resolution())
-                        .ifPresent(resolution -> builder.getFunctionBuilder()
-                                .setResolutionKind(resolution.kind().name())
-                                .setResolvedSql(resolution.sql())
-                                .addAllDependencies(Lists.transform(
-                                        resolution.dependencies(), DefinitionEncoding::encodeDependency)));
+                        .ifPresent(resolution -> encodeResolution(resolution, builder.getFunctionBuilder()));
             }
         }
+    }
+
+    /**
+     * 13aa3cd3 drops the fields of a resolution from its checkpoints and its renames. So a copy takes the place of the first result's
+     * missing value, which that release never reads, and keeps until the function is replaced.
+     */
+    private static void encodeResolution(
+            FunctionDefinition.Resolution resolution, RelationRecord.SqlFunction.Builder function) {
+        RelationRecord.SqlFunction fields = RelationRecord.SqlFunction.newBuilder()
+                .setResolutionKind(resolution.kind().name())
+                .setResolvedSql(resolution.sql())
+                .addAllDependencies(Lists.transform(resolution.dependencies(), DefinitionEncoding::encodeDependency))
+                .build();
+        function.mergeFrom(fields)
+                .getResultsBuilder(0)
+                .setMissingValueText(Base64.getEncoder().encodeToString(fields.toByteArray()));
+    }
+
+    /** Returns {@code stored} without the copy of its resolution, which replaces the original if that is absent. */
+    private static RelationRecord.SqlFunction restoreResolution(RelationRecord.SqlFunction stored) {
+        RelationRecord.SqlFunction.Builder function = stored.toBuilder();
+        function.getResultsBuilder(0).clearMissingValueText();
+        if (stored.getResolutionKind().isEmpty()) {
+            try {
+                function.mergeFrom(Base64.getDecoder().decode(stored.getResults(0).getMissingValueText()));
+            } catch (InvalidProtocolBufferException | IllegalArgumentException error) {
+                throw new WharfException(
+                        SqlState.DATA_CORRUPTED,
+                        "function \"%s\" has a malformed resolution".formatted(stored.getName()),
+                        error);
+            }
+        }
+        return function.build();
     }
 
     static UserObject decodeObject(RelationRecord relation) {
@@ -55,7 +88,7 @@ final class UserObjectEncoding {
                             .toList(),
                     comments);
         }
-        RelationRecord.SqlFunction function = relation.getFunction();
+        RelationRecord.SqlFunction function = restoreResolution(relation.getFunction());
         return new FunctionDefinition(
                 relation.getId(),
                 relation.getSchemaName(),
