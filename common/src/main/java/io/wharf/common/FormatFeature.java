@@ -3,6 +3,7 @@ package io.wharf.common;
 /** A stored format or message that the releases below its {@link ClusterFormat} version cannot read. */
 public enum FormatFeature {
     STORED_INDEXES(2, "a stored index"),
+    EVALUATOR_VERSIONS(6, "an index entry that an earlier release computes differently"),
     LOCKS(2, "a lock or an exported snapshot"),
     FOREIGN_KEYS(3, "a foreign key"),
     USER_OBJECTS(3, "an enum, domain, function, generated column, materialized view or partitioned table"),

@@ -28,7 +28,12 @@ import java.util.function.BiFunction;
 public final class LocalIndexCompiler implements IndexCompiler {
     private static final SessionContext SESSION = new DetachedSession(ZoneOffset.UTC, 0, 0, "", "", 0);
 
-    private record BoundProgram(List<Symbol> inputs, BoundIndex index) implements Program {
+    private record BoundProgram(List<Symbol> inputs, BoundIndex index, int evaluatorVersion) implements Program {
+        @Override
+        public int getEvaluatorVersion() {
+            return evaluatorVersion;
+        }
+
         @Override
         public List<SqlType> getKeyTypes() {
             return index.keys().stream().map(Expression::type).toList();
@@ -70,7 +75,7 @@ public final class LocalIndexCompiler implements IndexCompiler {
         return BoundIndex.tryBindIndex(table, index, symbols)
                 .filter(bound -> isSupported(bound.predicate())
                         && bound.keys().stream().allMatch(LocalIndexCompiler::isSupported))
-                .map(bound -> new BoundProgram(inputs, bound));
+                .map(bound -> new BoundProgram(inputs, bound, EvaluatorVersions.findVersion(bound)));
     }
 
     private static Symbol createSymbol(ColumnDefinition column) {

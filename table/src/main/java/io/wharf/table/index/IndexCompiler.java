@@ -18,6 +18,11 @@ public interface IndexCompiler {
         int[] selectRows(RowBatch input);
 
         RowBatch computeKeys(RowBatch input);
+
+        /** See {@link IndexLayout#getEvaluatorVersion}. */
+        default int getEvaluatorVersion() {
+            return 0;
+        }
     }
 
     /** Returns empty if the text of {@code index} is not valid for {@code table}. */

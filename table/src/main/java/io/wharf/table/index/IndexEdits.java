@@ -62,6 +62,6 @@ public final class IndexEdits {
                 runsById.values().stream()
                         .filter(run -> !run.getParts().isEmpty())
                         .toList(),
-                index.coveredIds());
+                index.coveredIds(), index.evaluatorVersion());
     }
 }

@@ -107,9 +107,14 @@ public final class IndexLayout {
         return program.get().isPresent();
     }
 
-    /** Returns whether the index is storable, and the cluster's format has stored indexes. */
+    /** Returns the cluster format version below which a release may compute other entries than this one, or 0 if none does. */
+    public int getEvaluatorVersion() {
+        return definition.hasExpressions() && isStorable() ? getProgram().getEvaluatorVersion() : 0;
+    }
+
+    /** Returns whether the index is storable, and all releases that the cluster's format allows can read and compute its entries. */
     public boolean isWritable(TableStorage storage) {
-        return storage.getClusterFormat().allowsFeature(FormatFeature.STORED_INDEXES) && isStorable();
+        return storage.getClusterFormat().allowsFeature(FormatFeature.STORED_INDEXES) && isStorable() && storage.getClusterFormat().getVersion() >= getEvaluatorVersion();
     }
 
     /** Throws 0A000 unless {@link #isStorable}. */

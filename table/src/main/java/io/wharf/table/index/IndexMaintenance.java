@@ -30,7 +30,7 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
     /** Returns the ids of the layouts that have, or should get, runs. */
     public List<Long> listLayoutIds() {
         return getTable().getIndexes().indexes().stream()
-                .filter(this::isMaintained)
+                .filter(index -> !index.isEmpty() || isMaintained(index))
                 .map(index -> index.layout().getId())
                 .toList();
     }
@@ -49,6 +49,8 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
                 : getTable().getIndexes().findIndex(layoutId);
         if (index == null || !isMaintained(index)) {
             return Optional.empty();
+        } else if (index.isOutdated()) {
+            return Optional.of(() -> createCommit(createClearingEdit(index)));
         }
         List<TableSegment> files = index.listUncoveredFiles(getTable().getTree());
         Optional<RunMerge> merge = files.isEmpty() || index.runs().size() >= MergePolicy.MAX_INPUT_COUNT
@@ -85,12 +87,14 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
 
     /**
      * Uploads new runs for all files. Returns the function from the newest state to the commit that replaces the content of the
-     * index {@code layoutId} with the runs of the files that have not been rewritten since.
+     * index {@code layoutId} with the runs of the files that have not been rewritten since. An index that is not writable only loses its runs.
      */
     public Function<DatabaseState, TransactionChanges> rebuildIndex(long layoutId) {
-        StoredIndex empty = StoredIndex.createEmpty(
-                Objects.requireNonNull(getTable().getIndexes().findIndex(layoutId))
-                        .layout());
+        StoredIndex index = Objects.requireNonNull(getTable().getIndexes().findIndex(layoutId));
+        if (!isMaintained(index)) {
+            return _ -> createCommit(createClearingEdit(index));
+        }
+        StoredIndex empty = StoredIndex.createEmpty(index.layout());
         IndexBuild build = new IndexBuild(
                 state.getUploadScope(),
                 getTable(),
@@ -101,6 +105,12 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
         return newest -> createCommit(RunGroup.encodeCurrentRuns(
                         rebuilt, groups, Objects.requireNonNullElse(newest.findTableState(tableId), getTable()))
                 .setReplacesContent(true));
+    }
+
+    private static IndexEdit.Builder createClearingEdit(StoredIndex index) {
+        return IndexEdit.newBuilder()
+                .setAdditions(StoredIndex.createEmpty(index.layout()).encodeIndex())
+                .setReplacesContent(true);
     }
 
     private IndexEdit.Builder buildRuns(IndexLayout layout, List<TableSegment> files) {

@@ -24,7 +24,7 @@ public final class RunBuilder {
         this.writer = writer;
         encoder = new EntryEncoder(writer.layout());
         maxBufferBytes = getMaxBufferBytes(writer.scope().storage());
-        content = IndexRecord.newBuilder().setLayoutId(writer.layout().getId());
+        content = IndexRecord.newBuilder().setLayoutId(writer.layout().getId()).setEvaluatorVersion(writer.layout().getEvaluatorVersion());
     }
 
     private static long getMaxBufferBytes(TableStorage storage) {

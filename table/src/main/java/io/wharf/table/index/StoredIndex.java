@@ -19,25 +19,38 @@ import org.jspecify.annotations.Nullable;
 /**
  * One index of a table at one version. Each live row whose id is in {@code coveredIds} has its entry in one of {@code runs}. A row
  * version never changes, so a repeated entry is harmless, and the deletion masks decide which entries count.
+ *
+ * @param evaluatorVersion the lowest {@link IndexLayout#getEvaluatorVersion} among the releases that computed the content
  */
-public record StoredIndex(IndexLayout layout, List<IndexRun> runs, ImmutableRangeSet<Long> coveredIds) {
+public record StoredIndex(IndexLayout layout, List<IndexRun> runs, ImmutableRangeSet<Long> coveredIds, int evaluatorVersion) {
     static StoredIndex createEmpty(IndexLayout layout) {
-        return new StoredIndex(layout, List.of(), ImmutableRangeSet.of());
+        return new StoredIndex(layout, List.of(), ImmutableRangeSet.of(), 0);
     }
 
     public boolean isEmpty() {
         return coveredIds.isEmpty();
     }
 
+    /** Returns whether some of the content is from a release in which the index's expressions had other results. */
+    boolean isOutdated() {
+        return !isEmpty() && evaluatorVersion < layout.getEvaluatorVersion();
+    }
+
+    /** Returns what a search may use: this index, or an empty one if it {@link #isOutdated}. */
+    StoredIndex hideOutdatedContent() {
+        return isOutdated() ? createEmpty(layout) : this;
+    }
+
     /** Returns this index with the runs and covered ids of {@code content}, after adding {@code rowIdOffset} to their ids. */
     StoredIndex addContent(IndexRecord content, long rowIdOffset) {
+        int addedVersion = content.getCoveredIdBoundsCount() == 0 ? evaluatorVersion : content.getEvaluatorVersion();
         return new StoredIndex(
                 layout,
                 Stream.concat(
                                 runs.stream(),
                                 content.getRunsList().stream().map(run -> IndexRun.decodeRun(run, rowIdOffset)))
                         .toList(),
-                coveredIds.union(decodeCoveredIds(content, rowIdOffset)));
+                coveredIds.union(decodeCoveredIds(content, rowIdOffset)), isEmpty() ? addedVersion : Math.min(evaluatorVersion, addedVersion));
     }
 
     static RangeSet<Long> decodeCoveredIds(IndexRecord content, long rowIdOffset) {
@@ -53,7 +66,7 @@ public record StoredIndex(IndexLayout layout, List<IndexRun> runs, ImmutableRang
     }
 
     IndexRecord encodeIndex(Function<IndexRun, IndexRunRecord.Builder> encodeRun) {
-        IndexRecord.Builder stored = IndexRecord.newBuilder().setLayoutId(layout.getId());
+        IndexRecord.Builder stored = IndexRecord.newBuilder().setLayoutId(layout.getId()).setEvaluatorVersion(evaluatorVersion);
         runs.forEach(run -> stored.addRuns(encodeRun.apply(run)));
         coveredIds
                 .asRanges()

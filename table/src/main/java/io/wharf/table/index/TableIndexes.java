@@ -44,7 +44,7 @@ public record TableIndexes(
     /** Returns {@code target} with the content of this table's index of its layout, if there is one. */
     private StoredIndex copyContent(StoredIndex target) {
         StoredIndex source = findIndex(target.layout().getId());
-        return source == null ? target : new StoredIndex(target.layout(), source.runs(), source.coveredIds());
+        return source == null ? target : new StoredIndex(target.layout(), source.runs(), source.coveredIds(), source.evaluatorVersion());
     }
 
     public TableIndexes markUncommitted(long layoutId) {
@@ -79,12 +79,12 @@ public record TableIndexes(
                 : indexes.stream().filter(this::isUncommitted).toList();
     }
 
-    /** Returns the unique indexes, without the primary key. */
+    /** Returns the unique indexes with the content that a search may use, without the primary key. */
     public List<StoredIndex> listUniqueIndexes() {
         List<StoredIndex> unique = new ArrayList<>(0);
         for (StoredIndex index : indexes) {
             if (index.layout().getDefinition().isUnique() && !index.layout().isPrimaryKey()) {
-                unique.add(index);
+                unique.add(index.hideOutdatedContent());
             }
         }
         return unique;

@@ -35,8 +35,9 @@ public record UniqueSearch(
 
     /** Returns the search of all rows. */
     public static UniqueSearch createForTable(TableStorage storage, TableState table, StoredIndex index) {
-        return createForSegments(storage, table, index.layout(), index.listUncoveredSegments(table.getTree()))
-                .addRuns(index.runs());
+        StoredIndex usable = index.hideOutdatedContent();
+        return createForSegments(storage, table, index.layout(), usable.listUncoveredSegments(table.getTree()))
+                .addRuns(usable.runs());
     }
 
     /** Returns the search of {@code segments}, which uses the runs that uncommitted files carry. */
@@ -57,7 +58,7 @@ public record UniqueSearch(
     private static Optional<IndexRecord> findOwnRuns(TableSegment segment, IndexLayout layout) {
         return segment.getRows() instanceof StoredFile file
                 ? file.getDescriptor().getIndexesList().stream()
-                        .filter(content -> content.getLayoutId() == layout.getId())
+                        .filter(content -> content.getLayoutId() == layout.getId() && content.getEvaluatorVersion() >= layout.getEvaluatorVersion())
                         .findFirst()
                 : Optional.empty();
     }

@@ -400,7 +400,7 @@ public final class Workspace {
         for (long tableId : schemaChanges.isEmpty() ? Set.<Long>of() : stagedTables.keySet()) {
             TableIndexes indexes = view.getTableState(tableId).getIndexes();
             for (StoredIndex index : indexes.listUncommittedIndexes()) {
-                if (index.isEmpty()) {
+                if (index.isEmpty() || !index.layout().isWritable(base.getStorage())) {
                     continue;
                 }
                 if (getStagedTable(tableId).replacesRows()) {
