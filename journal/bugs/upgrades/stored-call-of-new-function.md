@@ -6,7 +6,7 @@
 
 **Cause.** The cluster format limited stored encodings, but not stored SQL texts.
 
-**Fix.** `FunctionVersions` has the names that each release added, from a comparison of the releases' function catalogs. A schema change whose texts call one needs that version. Names are compared, so new overloads and new syntax are not covered; since version 2, releases have added only overloads for the range and network types of version 3.
+**Fix.** `FunctionVersions` has the names that each release added, from a comparison of the releases' function catalogs. A schema change whose texts call one needs that version. The binder checks [new overloads and literals](stored-signature-of-new-release.md).
 
 **Cost.** Until the upgrade is finalized, a table that already has such a call can only be altered by removing it.
 

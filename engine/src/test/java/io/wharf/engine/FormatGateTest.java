@@ -1,6 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
@@ -90,6 +91,53 @@ class FormatGateTest {
                 cluster.getCatalog()
                         .updateTopology(topology -> topology.withFormatVersion(ClusterFormat.LATEST_VERSION));
                 statements.forEach(session::execute);
+            }
+        }
+    }
+
+    @Test
+    void refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks(@TempDir Path directory) {
+        List<String> versionFiveStatements = List.of(
+                "ALTER TABLE t ADD a int GENERATED ALWAYS AS (regexp_instr(s, 'b', 3)) STORED",
+                "ALTER TABLE t ADD CHECK (gcd(n, 2.0) > 0)",
+                "ALTER TABLE t ADD b cidr DEFAULT '10.1.2'",
+                "ALTER TABLE t ADD bs cidr[] DEFAULT '{10/8,NULL,10/24}'",
+                "CREATE VIEW numbers AS SELECT j @? '$[*] ? (@ > .5)' FROM t",
+                "CREATE VIEW escapes AS SELECT item FROM t, jsonb_path_query(j, '$.\"\\x41\"') item",
+                "CREATE INDEX ON t (regexp_substr(s, 'b', 1, 1, '', 1))",
+                "CREATE POLICY p ON t USING (j @@ '$.a /* first */ == 1')",
+                "CREATE DOMAIN even numeric CHECK (lcm(VALUE, 2) = VALUE)",
+                "CREATE FUNCTION find_b(s text) RETURNS int LANGUAGE sql AS 'SELECT regexp_instr(s, ''b'', 2)'");
+        List<String> versionSixStatements = List.of(
+                "ALTER TABLE t ADD CHECK (c <> '10.1.2.3/8')",
+                "CREATE VIEW grouped AS SELECT count_rows(n) FROM t GROUP BY count_rows(n)",
+                "CREATE FUNCTION describe_one() RETURNS text RETURN describe_value(1)");
+        try (TestCluster cluster = new TestCluster(
+                directory,
+                WriteLimits.createDefault(),
+                SessionMemory.Limits.createDefault(),
+                null,
+                true,
+                FormatFeature.BASE_FENCE.getFormatVersion())) {
+            cluster.createDatabase("gated");
+            try (TestSession session =
+                    new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, "gated", Map.of())) {
+                session.execute("""
+                        CREATE TABLE t (s text CHECK (regexp_instr(s, 'b') > gcd(1, 2)), n numeric, j jsonb, c cidr DEFAULT '10.1/16' CHECK (c <> '::/0'));
+                        CREATE VIEW paths AS SELECT j @? 'strict $.a_1[0 to last].** ? (@."b\\n" >= 1.5e3 && @ != $x)' FROM t;
+                        CREATE TABLE computed AS SELECT gcd(4.0, 2), '10.1.2'::cidr; CREATE DOMAIN amount int;
+                        CREATE FUNCTION count_rows(minimum numeric) RETURNS bigint STABLE RETURN (SELECT count(*) FROM t WHERE n > minimum);
+                        CREATE FUNCTION describe_value(int) RETURNS text RETURN 'int';
+                        CREATE FUNCTION describe_value(amount) RETURNS text RETURN 'amount'""");
+                for (int version : List.of(5, 6)) {
+                    List<String> statements = version == 5 ? versionFiveStatements : versionSixStatements;
+                    for (String sql : statements) {
+                        assertThatThrownBy(() -> session.execute(sql), "%s", sql)
+                                .hasMessageContaining("needs cluster format version " + version);
+                    }
+                    cluster.getCatalog().updateTopology(topology -> topology.withFormatVersion(version));
+                    statements.forEach(session::execute);
+                }
             }
         }
     }

@@ -90,7 +90,7 @@ class FunctionBodyTest extends AccessTestBase {
         Map<Long, FunctionDefinition> originals = new HashMap<>();
         replaceFunctions(function -> {
             originals.put(function.id(), function);
-            return function.withResolution(null);
+            return function.withResolution(FunctionDefinition.Resolution.AT_CALL);
         });
         local.execute(replacementSql);
         replaceFunctions(function -> originals.get(function.id()));

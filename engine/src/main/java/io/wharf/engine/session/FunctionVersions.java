@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** Finds the cluster format versions that the calls in stored texts need, since the releases below them report the functions as undefined. */
 final class FunctionVersions {
-    /** The functions and operators that the release of each version added. Add those of each new release. */
+    /** The functions and operators that the release of each version added. Add those of each new release. The binder checks new signatures and literals. */
     private static final Map<Integer, String> NAMES_BY_VERSION =
             Map.of(2, """
             acldefault oidvectortypes pg_advisory_lock pg_advisory_lock_shared pg_advisory_unlock pg_advisory_unlock_all

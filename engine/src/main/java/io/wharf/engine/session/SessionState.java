@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import io.wharf.commit.CommitService;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
 import io.wharf.catalog.DatabaseSetting;
@@ -231,6 +232,8 @@ final class SessionState implements TransactionManager.Listener {
     <T> T bindInEnvironment(
             SchemaCatalog catalog, SettingValues values, SearchPathFilter filter, Function<BindEnvironment, T> binder) {
         checkTemporarySchema(catalog);
+        // A shared plan keeps the environment, which therefore must not reference this session.
+        CommitService commits = services.commitService();
         return filter.bindWithPath(
                 getSearchPath(values),
                 catalog,
@@ -241,7 +244,8 @@ final class SessionState implements TransactionManager.Listener {
                         values.getTimeZone(),
                         values.getTimeZone(),
                         StatementRoles.create(filter.getAccess().getPrincipal(), values),
-                        services.commitService().getEnvironment().tableStorage().getMinInheritedColumnCount())));
+                        commits.getEnvironment().tableStorage().getMinInheritedColumnCount(),
+ (subject, version) -> commits.refreshFormat(version).requireVersion(subject, version))));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

@@ -113,11 +113,14 @@ final class Aggregation {
 
     /** Returns {@code expression}, which was bound over the input rows, as an expression over the groups. */
     Expression rewriteOverGroups(Expression expression) {
+        List<Expression> arguments = context.getInlinedArguments(expression);
+        if (!arguments.isEmpty()) {
+            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.GROUPED_FUNCTION_CALL);
+        }
         Symbol key = keys.get(expression);
         if (key != null && (groupingSets.size() == 1 || !context.isWrittenAs(expression, IMPLIED_FORM))) {
             return new Expression.Column(key);
         }
-        List<Expression> arguments = context.getInlinedArguments(expression);
         if (!arguments.isEmpty()) {
             // The result is another instance, so the recursion ends.
             return rewriteOverGroups(rewriteArguments(expression, arguments));

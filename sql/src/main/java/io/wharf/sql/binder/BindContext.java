@@ -628,6 +628,11 @@ final class BindContext {
         Objects.requireNonNullElse(findBodyLiterals(), zonedLiterals).recordLiteral(offset, value, type);
     }
 
+    /** Returns whether the current text is one that the statement stores, such as the query of a new view or the body of a new function. */
+    boolean isInNewDefinition() {
+        return (zonedLiterals.isRecording() && !isInStoredText()) || findBodyLiterals() != null;
+    }
+
     private @Nullable ZonedLiterals findBodyLiterals() {
         return expandedFunctions.size() == 1 && !isInStoredText() ? bodyLiterals : null;
     }

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import java.util.function.ObjIntConsumer;
 import io.wharf.data.SchemaCatalog;
 import java.time.ZoneId;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
  * @param timeZone the session's zone, which casts use
  * @param literalTimeZone the zone of literals that name none: the session's zone when the statement was prepared
  * @param minInheritedColumnCount how many columns an update must leave unchanged in order to write partial rows
+ * @param formatCheck throws 55000, with a message about its first argument, if the cluster format version is below its second
  */
 public record BindEnvironment(
         SchemaCatalog catalog,
@@ -19,13 +21,14 @@ public record BindEnvironment(
         ZoneId timeZone,
         ZoneId literalTimeZone,
         PolicyRoles roles,
-        int minInheritedColumnCount) {
+        int minInheritedColumnCount,
+ ObjIntConsumer<String> formatCheck) {
     /** Creates an environment without row security, whose plans must not run for a user. */
     public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {
-        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE);
+        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE, (_, _) -> {});
     }
 
     public BindEnvironment withLiteralTimeZone(ZoneId zone) {
-        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount);
+        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount, formatCheck);
     }
 }

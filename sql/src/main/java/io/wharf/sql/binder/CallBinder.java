@@ -274,6 +274,7 @@ final class CallBinder {
     private Expression createCall(ScalarFunction function, List<Expression> arguments) {
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
         context.getTextForms().checkArguments(function.name(), function.argumentTypes());
+        DefinitionVersions.checkCall(context, function.name(), coerced);
         if (ORDERING_FUNCTIONS.contains(function.name()) && !context.isInStoredText()) {
             if (function.name().equals("array_sort")
                     && SqlType.JSON.equals(function.resultType().elementType())) {

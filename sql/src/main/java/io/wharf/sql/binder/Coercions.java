@@ -136,6 +136,9 @@ final class Coercions {
                 return null;
             }
             context.recordLiteral(syntax.offset(), value, type);
+            if (syntax instanceof ExpressionSyntax.UntypedLiteral literal && literal.value() instanceof String text) {
+                DefinitionVersions.checkLiteral(context, text, type);
+            }
             return new Expression.Constant(type, value);
         } catch (WharfException _) {
             return null;
@@ -237,6 +240,7 @@ final class Coercions {
             try {
                 Object value = LegacySpellings.parseLiteral(context, text, baseType);
                 context.recordLiteral(context.findOffset(expression), value, baseType);
+                DefinitionVersions.checkLiteral(context, text, baseType);
                 if (castContext != CastContext.EXPLICIT) {
                     context.recordLiteralType(expression, baseType);
                 }

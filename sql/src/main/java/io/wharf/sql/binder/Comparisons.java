@@ -263,7 +263,7 @@ final class Comparisons {
      * PostgreSQL has only the operators of inet, so an untyped {@code operand} beside a cidr may be a host address. A literal that is
      * a network keeps the {@code type} cidr, with which an index applies.
      */
-    private static SqlType widenForUnknown(SqlType type, Expression operand, boolean isArray) {
+    private SqlType widenForUnknown(SqlType type, Expression operand, boolean isArray) {
         if (type.kind() != TypeKind.CIDR || !Coercions.isUnknown(operand)) {
             return type;
         }
@@ -276,6 +276,7 @@ final class Comparisons {
             }
             return type;
         } catch (WharfException _) {
+            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.HOST_BESIDE_CIDR);
             return SqlType.of(TypeKind.INET);
         }
     }

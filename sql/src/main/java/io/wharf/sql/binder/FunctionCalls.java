@@ -123,6 +123,14 @@ final class FunctionCalls {
         if (matches.size() > 1 && MATCH_ORDER.compare(matches.getFirst(), matches.get(1)) == 0) {
             throw new WharfException(SqlState.AMBIGUOUS_FUNCTION, "function " + call.name() + " is not unique");
         }
+        // Other stored texts name the function by its id.
+        if (context.isInFunction()
+                && matches.size() > 1
+                && matches.stream()
+                        .flatMap(match -> match.function().parameters().stream())
+                        .anyMatch(parameter -> parameter.domainId() != 0)) {
+            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.DOMAIN_OVERLOAD);
+        }
         context.getRelations().recordObject(call.name(), matches.getFirst().function());
         return matches.getFirst();
     }
