@@ -2,13 +2,13 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.table.RowIdSpace;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
+import io.wharf.table.RowIdSpace;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.proto.TransactionChanges;
@@ -31,12 +31,19 @@ class OutdatedIndexTest extends StoredIndexTestBase {
     }
 
     private static long getTableId(DatabaseState state) {
-        return state.getCatalog().findRelation("public", "parcels").orElseThrow().id();
+        return state.getCatalog()
+                .findRelation("public", "parcels")
+                .orElseThrow()
+                .id();
     }
 
     private static StoredIndex readIndex(Database database) {
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
-            return pin.getState().getTableState(getTableId(pin.getState())).getIndexes().indexes().getFirst();
+            return pin.getState()
+                    .getTableState(getTableId(pin.getState()))
+                    .getIndexes()
+                    .indexes()
+                    .getFirst();
         }
     }
 
@@ -44,9 +51,7 @@ class OutdatedIndexTest extends StoredIndexTestBase {
     private static void storeEarlierContent(Database database) {
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
             TransactionChanges.Builder changes = new IndexMaintenance(pin.getState(), getTableId(pin.getState()))
-                    .rebuildIndex(readIndex(database).layout().getId())
-                    .apply(pin.getState())
-                    .toBuilder();
+                    .rebuildIndex(readIndex(database).layout().getId()).apply(pin.getState()).toBuilder();
             changes.getIndexEditsBuilder(0)
                     .getAdditionsBuilder()
                     .clearRuns()
@@ -58,13 +63,19 @@ class OutdatedIndexTest extends StoredIndexTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {PATH_PREDICATE, "jsonb_path_query_first(doc, '$.weights[0]') IS NOT NULL", "masklen(network::cidr) = 16"})
+    @ValueSource(
+            strings = {
+                PATH_PREDICATE,
+                "jsonb_path_query_first(doc, '$.weights[0]') IS NOT NULL",
+                "masklen(network::cidr) = 16"
+            })
     void ignoresAndRebuildsTheContentOfAnEarlierRelease(String predicate) {
         createTable(local);
         local.execute("CREATE UNIQUE INDEX codes ON parcels (code) WHERE " + predicate);
         storeEarlierContent(cluster.openDatabase(databaseName));
         // Current entries beside the earlier ones must not make those usable.
-        local.execute("INSERT INTO parcels SELECT code + 20000, doc, network FROM parcels; CREATE TABLE copied CLONE parcels");
+        local.execute(
+                "INSERT INTO parcels SELECT code + 20000, doc, network FROM parcels; CREATE TABLE copied CLONE parcels");
         String querySql = "SELECT code FROM %s WHERE code = 77 AND " + predicate;
         String insertSql = "INSERT INTO %1$s SELECT * FROM %1$s WHERE code + 0 = 77";
 
@@ -73,7 +84,8 @@ class OutdatedIndexTest extends StoredIndexTestBase {
                 assertThat(local.query(querySql.formatted(tableName))).containsExactly("77");
                 local.expectError(insertSql.formatted(tableName), "23505");
                 local.execute(insertSql.formatted(tableName) + " ON CONFLICT DO NOTHING");
-                assertThat(local.queryValue("SELECT count(*) FROM " + tableName)).isEqualTo("40000");
+                assertThat(local.queryValue("SELECT count(*) FROM " + tableName))
+                        .isEqualTo("40000");
             }
             assertThat(findSearchedIndexes(querySql.formatted("parcels"))).isEqualTo(isRebuilt ? "codes" : "");
             advanceIndexes("parcels", 100);

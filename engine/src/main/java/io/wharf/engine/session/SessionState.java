@@ -1,10 +1,10 @@
 package io.wharf.engine.session;
 
-import io.wharf.commit.CommitService;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
 import io.wharf.catalog.DatabaseSetting;
 import io.wharf.catalog.PendingPolicy;
+import io.wharf.commit.CommitService;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -245,7 +245,7 @@ final class SessionState implements TransactionManager.Listener {
                         values.getTimeZone(),
                         StatementRoles.create(filter.getAccess().getPrincipal(), values),
                         commits.getEnvironment().tableStorage().getMinInheritedColumnCount(),
- (subject, version) -> commits.refreshFormat(version).requireVersion(subject, version))));
+                        (subject, version) -> commits.refreshFormat(version).requireVersion(subject, version))));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

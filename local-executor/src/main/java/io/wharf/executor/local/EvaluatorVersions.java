@@ -28,14 +28,22 @@ final class EvaluatorVersions {
         return switch (node) {
             case Expression.Call call ->
                 switch (call.function().name()) {
-                    case "@?", "@@", "jsonb_path_exists", "jsonb_path_match", "jsonb_path_query_array", "jsonb_path_query_first" -> true;
+                    case "@?",
+                            "@@",
+                            "jsonb_path_exists",
+                            "jsonb_path_match",
+                            "jsonb_path_query_array",
+                            "jsonb_path_query_first" -> true;
                     // The result had a fixed precision and scale.
-                    case "round", "trunc", "ceil", "ceiling", "floor" -> call.type().equals(SqlType.NUMERIC);
+                    case "round", "trunc", "ceil", "ceiling", "floor" ->
+                        call.type().equals(SqlType.NUMERIC);
                     default -> false;
                 };
             // An abbreviated network was an error.
             case Expression.Cast cast ->
-                Objects.requireNonNullElse(cast.type().elementType(), cast.type()).kind() == TypeKind.CIDR;
+                Objects.requireNonNullElse(cast.type().elementType(), cast.type())
+                                .kind()
+                        == TypeKind.CIDR;
             default -> false;
         };
     }

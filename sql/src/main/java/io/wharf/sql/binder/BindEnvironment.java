@@ -1,9 +1,9 @@
 package io.wharf.sql.binder;
 
-import java.util.function.ObjIntConsumer;
 import io.wharf.data.SchemaCatalog;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Everything besides its text and parameter types that the meaning of a statement depends on.
@@ -22,13 +22,22 @@ public record BindEnvironment(
         ZoneId literalTimeZone,
         PolicyRoles roles,
         int minInheritedColumnCount,
- ObjIntConsumer<String> formatCheck) {
+        ObjIntConsumer<String> formatCheck) {
     /** Creates an environment without row security, whose plans must not run for a user. */
     public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {
-        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE, (_, _) -> {});
+        this(
+                catalog,
+                databaseName,
+                searchPath,
+                timeZone,
+                timeZone,
+                PolicyRoles.EXEMPT,
+                Integer.MAX_VALUE,
+                (_, _) -> {});
     }
 
     public BindEnvironment withLiteralTimeZone(ZoneId zone) {
-        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount, formatCheck);
+        return new BindEnvironment(
+                catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount, formatCheck);
     }
 }

@@ -136,8 +136,8 @@ final class Coercions {
                 return null;
             }
             context.recordLiteral(syntax.offset(), value, type);
-            if (syntax instanceof ExpressionSyntax.UntypedLiteral literal && literal.value() instanceof String text) {
-                DefinitionVersions.checkLiteral(context, text, type);
+            if (syntax instanceof ExpressionSyntax.UntypedLiteral literal && literal.value() != null) {
+                DefinitionVersions.checkLiteral(context, literal.value(), type);
             }
             return new Expression.Constant(type, value);
         } catch (WharfException _) {

@@ -53,11 +53,14 @@ final class DefinitionVersions {
                 || (name.equals("regexp_substr") && arguments.size() > 5)) {
             checkConstruct(context, Construct.REGEX_POSITION_ARGUMENTS);
         } else if ((name.equals("@?") || name.equals("@@") || name.startsWith("jsonb_path_"))
-                && ConstantChecker.findConstant(arguments.get(1)) instanceof Expression.Constant constant
-                && constant.value() instanceof String path
-                && !JsonPathTokens.hasOnlyJsonTokens(path)) {
+                && hasJavascriptSyntax(arguments.get(1))) {
             checkConstruct(context, Construct.JAVASCRIPT_PATH_SYNTAX);
         }
+    }
+
+    private static boolean hasJavascriptSyntax(Expression path) {
+        Expression.Constant constant = ConstantChecker.findConstant(path);
+        return constant != null && constant.value() instanceof String text && !JsonPathTokens.hasOnlyJsonTokens(text);
     }
 
     /** {@code text} is a valid input of {@code type}. */

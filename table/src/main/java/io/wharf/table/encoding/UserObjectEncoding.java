@@ -1,14 +1,14 @@
 package io.wharf.table.encoding;
 
-import java.util.Base64;
+import com.google.common.collect.Lists;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import com.google.common.collect.Lists;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.table.proto.RelationRecord;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,7 +63,8 @@ final class UserObjectEncoding {
         function.getResultsBuilder(0).clearMissingValueText();
         if (stored.getResolutionKind().isEmpty()) {
             try {
-                function.mergeFrom(Base64.getDecoder().decode(stored.getResults(0).getMissingValueText()));
+                function.mergeFrom(
+                        Base64.getDecoder().decode(stored.getResults(0).getMissingValueText()));
             } catch (InvalidProtocolBufferException | IllegalArgumentException error) {
                 throw new WharfException(
                         SqlState.DATA_CORRUPTED,

@@ -62,6 +62,7 @@ public final class IndexEdits {
                 runsById.values().stream()
                         .filter(run -> !run.getParts().isEmpty())
                         .toList(),
-                index.coveredIds(), index.evaluatorVersion());
+                index.coveredIds(),
+                index.evaluatorVersion());
     }
 }

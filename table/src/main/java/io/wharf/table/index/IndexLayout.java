@@ -114,7 +114,9 @@ public final class IndexLayout {
 
     /** Returns whether the index is storable, and all releases that the cluster's format allows can read and compute its entries. */
     public boolean isWritable(TableStorage storage) {
-        return storage.getClusterFormat().allowsFeature(FormatFeature.STORED_INDEXES) && isStorable() && storage.getClusterFormat().getVersion() >= getEvaluatorVersion();
+        return storage.getClusterFormat().allowsFeature(FormatFeature.STORED_INDEXES)
+                && isStorable()
+                && storage.getClusterFormat().getVersion() >= getEvaluatorVersion();
     }
 
     /** Throws 0A000 unless {@link #isStorable}. */

@@ -53,7 +53,9 @@ public final class IndexReader {
         }
         TableState table = state.getTableState(tableId);
         StoredIndex index = table.getIndexes().findIndex(layoutId);
-        return index == null || index.hideOutdatedContent().isEmpty() ? null : new IndexReader(state.getStorage(), table.getTree(), index);
+        return index == null || index.hideOutdatedContent().isEmpty()
+                ? null
+                : new IndexReader(state.getStorage(), table.getTree(), index);
     }
 
     public List<Segment> listUncoveredSegments() {

@@ -24,7 +24,9 @@ public final class RunBuilder {
         this.writer = writer;
         encoder = new EntryEncoder(writer.layout());
         maxBufferBytes = getMaxBufferBytes(writer.scope().storage());
-        content = IndexRecord.newBuilder().setLayoutId(writer.layout().getId()).setEvaluatorVersion(writer.layout().getEvaluatorVersion());
+        content = IndexRecord.newBuilder()
+                .setLayoutId(writer.layout().getId())
+                .setEvaluatorVersion(writer.layout().getEvaluatorVersion());
     }
 
     private static long getMaxBufferBytes(TableStorage storage) {

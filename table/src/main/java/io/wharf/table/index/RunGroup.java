@@ -36,7 +36,8 @@ public record RunGroup(IndexRecord content, List<Rewrite.Input> sources) {
                         index.runs().stream()
                                 .filter(run -> !staleRunIds.contains(run.getId()))
                                 .toList(),
-                        index.coveredIds().difference(staleRowIds), index.evaluatorVersion())
+                        index.coveredIds().difference(staleRowIds),
+                        index.evaluatorVersion())
                 .encodeIndex());
     }
 }

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param evaluatorVersion the lowest {@link IndexLayout#getEvaluatorVersion} among the releases that computed the content
  */
-public record StoredIndex(IndexLayout layout, List<IndexRun> runs, ImmutableRangeSet<Long> coveredIds, int evaluatorVersion) {
+public record StoredIndex(
+        IndexLayout layout, List<IndexRun> runs, ImmutableRangeSet<Long> coveredIds, int evaluatorVersion) {
     static StoredIndex createEmpty(IndexLayout layout) {
         return new StoredIndex(layout, List.of(), ImmutableRangeSet.of(), 0);
     }
@@ -50,7 +51,8 @@ public record StoredIndex(IndexLayout layout, List<IndexRun> runs, ImmutableRang
                                 runs.stream(),
                                 content.getRunsList().stream().map(run -> IndexRun.decodeRun(run, rowIdOffset)))
                         .toList(),
-                coveredIds.union(decodeCoveredIds(content, rowIdOffset)), isEmpty() ? addedVersion : Math.min(evaluatorVersion, addedVersion));
+                coveredIds.union(decodeCoveredIds(content, rowIdOffset)),
+                isEmpty() ? addedVersion : Math.min(evaluatorVersion, addedVersion));
     }
 
     static RangeSet<Long> decodeCoveredIds(IndexRecord content, long rowIdOffset) {
@@ -66,7 +68,8 @@ public record StoredIndex(IndexLayout layout, List<IndexRun> runs, ImmutableRang
     }
 
     IndexRecord encodeIndex(Function<IndexRun, IndexRunRecord.Builder> encodeRun) {
-        IndexRecord.Builder stored = IndexRecord.newBuilder().setLayoutId(layout.getId()).setEvaluatorVersion(evaluatorVersion);
+        IndexRecord.Builder stored =
+                IndexRecord.newBuilder().setLayoutId(layout.getId()).setEvaluatorVersion(evaluatorVersion);
         runs.forEach(run -> stored.addRuns(encodeRun.apply(run)));
         coveredIds
                 .asRanges()

@@ -44,7 +44,9 @@ public record TableIndexes(
     /** Returns {@code target} with the content of this table's index of its layout, if there is one. */
     private StoredIndex copyContent(StoredIndex target) {
         StoredIndex source = findIndex(target.layout().getId());
-        return source == null ? target : new StoredIndex(target.layout(), source.runs(), source.coveredIds(), source.evaluatorVersion());
+        return source == null
+                ? target
+                : new StoredIndex(target.layout(), source.runs(), source.coveredIds(), source.evaluatorVersion());
     }
 
     public TableIndexes markUncommitted(long layoutId) {

@@ -58,7 +58,8 @@ public record UniqueSearch(
     private static Optional<IndexRecord> findOwnRuns(TableSegment segment, IndexLayout layout) {
         return segment.getRows() instanceof StoredFile file
                 ? file.getDescriptor().getIndexesList().stream()
-                        .filter(content -> content.getLayoutId() == layout.getId() && content.getEvaluatorVersion() >= layout.getEvaluatorVersion())
+                        .filter(content -> content.getLayoutId() == layout.getId()
+                                && content.getEvaluatorVersion() >= layout.getEvaluatorVersion())
                         .findFirst()
                 : Optional.empty();
     }
