@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.wharf.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 
 /** Operations on directory trees. */
@@ -18,10 +19,20 @@ public final class Directories {
         }
     }
 
-    /** Returns {@code directory}, which then exists and is empty. */
+    /**
+     * Returns {@code directory}, which then exists and is empty. It may be a mount point, so neither it nor its {@code lost+found} is
+     * removed. A symbolic link is replaced, and its target stays unchanged.
+     */
     public static Path resetDirectory(Path directory) throws IOException {
-        deleteDirectory(directory);
-        PrivateFiles.createDirectory(directory);
+        if (!Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+            Files.deleteIfExists(directory);
+            PrivateFiles.createDirectory(directory);
+        }
+        for (Path entry : MoreFiles.listFiles(directory)) {
+            if (!entry.endsWith("lost+found")) {
+                MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
         return directory;
     }
 }
