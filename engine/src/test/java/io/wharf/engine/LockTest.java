@@ -203,4 +203,23 @@ class LockTest extends AccessTestBase {
             remote.execute("ROLLBACK");
         }
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM pg_tables WHERE tablename = 'notes'",
+                "SELECT count(*) FROM information_schema.columns WHERE table_name = 'notes'",
+                "SELECT to_regclass('notes')"
+            })
+    void catalogReadAfterAdvisoryLockFailsIfItWouldMissEarlierHolder(String catalogSql) {
+        remote.execute("BEGIN; INSERT INTO accounts VALUES (3, 0)");
+        local.execute("CREATE TEMPORARY TABLE staging (id int)");
+        remote.execute("SELECT pg_advisory_xact_lock(1)");
+        remote.execute(catalogSql);
+
+        local.execute("BEGIN; SELECT pg_advisory_xact_lock(2); CREATE TABLE notes (id int); COMMIT");
+        remote.execute("SELECT pg_advisory_xact_lock(2)");
+        remote.execute("TABLE accounts; TABLE pg_locks; TABLE pg_settings");
+        remote.expectError(catalogSql, "40001");
+    }
 }
