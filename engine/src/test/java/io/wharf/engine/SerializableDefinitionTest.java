@@ -55,6 +55,22 @@ class SerializableDefinitionTest extends EngineTestBase {
         remote.expectError("COMMIT", "40001");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "INSERT INTO children VALUES (1), DELETE FROM parents, ALTER TABLE children ALTER CONSTRAINT fk NOT ENFORCED",
+        "INSERT INTO children VALUES (1), DELETE FROM parents, ALTER TABLE children DROP CONSTRAINT fk",
+        "DELETE FROM parents, INSERT INTO children VALUES (1), ALTER TABLE children DROP CONSTRAINT fk",
+        "INSERT INTO children VALUES (1), INSERT INTO children VALUES (1), DROP INDEX one_child"
+    })
+    void countsCheckOfRemovedConstraintAsRead(String write, String concurrentWrite, String ddl) {
+        local.execute("CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1);"
+                + "CREATE TABLE children (parent_id int CONSTRAINT fk REFERENCES parents);"
+                + "CREATE UNIQUE INDEX one_child ON children (parent_id)");
+        remote.execute(BEGIN + write);
+        local.execute(BEGIN + "TABLE children; TABLE parents;" + concurrentWrite + "; COMMIT");
+        remote.expectError(ddl + "; COMMIT", "40001");
+    }
+
     @Test
     void alterationWithoutValidationIsNoRead() {
         remote.execute(BEGIN + "SAVEPOINT s; ALTER TABLE rates ADD note text; ROLLBACK TO s; DELETE FROM accounts");

@@ -5,6 +5,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableReference;
 import io.wharf.data.ViewDefinition;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
@@ -91,6 +92,32 @@ final class ReadSet {
                 recordTable(table.id(), state);
                 table.foreignKeys().forEach(key -> recordTable(key.parentId(), state));
                 catalog.listReferences(table.id()).forEach(reference -> unvisited.add(reference.child()));
+            }
+        }
+    }
+
+    /**
+     * The writes in {@code before} passed the checks of their constraints, which the commit repeats only if they are still enforced.
+     * Records the tables of those that the statement which yielded {@code after} has removed.
+     */
+    void recordRemovedConstraints(Workspace before, Workspace after, DatabaseState state) {
+        SchemaCatalog newCatalog = after.getSnapshot().getCatalog();
+        for (TableReference reference : before.listChangedReferences(Workspace.begin(state))) {
+            if (newCatalog.listReferences(reference.child().id()).stream()
+                    .noneMatch(kept -> kept.child().id() == reference.child().id()
+                            && kept.key().equals(reference.key()))) {
+                recordTable(reference.child().id(), state);
+                recordTable(reference.parent().id(), state);
+            }
+        }
+        for (RelationDefinition relation : before.getSnapshot().getCatalog().getRelations()) {
+            if (relation instanceof TableDefinition table
+                    && before.changesTable(table.id())
+                    && newCatalog.findRelation(table.id()).orElse(null) instanceof TableDefinition altered
+                    && table.indexes().stream()
+                            .anyMatch(index ->
+                                    index.isUnique() && !altered.indexes().contains(index))) {
+                recordTable(table.id(), state);
             }
         }
     }

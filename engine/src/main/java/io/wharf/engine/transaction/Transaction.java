@@ -400,6 +400,11 @@ public final class Transaction {
                             || hasBulkWrite
                             || !log.isEnabled()
                             || sharesSnapshotWithWrites(endsTransaction));
+            if (workspace != null
+                    && isolationLevel == IsolationLevel.SERIALIZABLE
+                    && CommandQueries.findSchemaChange(statement.getPlan().getCommand()) != null) {
+                reads.recordRemovedConstraints(workspace, changed, getBase());
+            }
             // The run may have bound another plan.
             disableCatchUpForSettings(statement.getPlan());
             roleChecks.addCheck(statement.getPlan(), statement.getScope());
