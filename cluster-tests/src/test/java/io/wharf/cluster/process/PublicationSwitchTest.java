@@ -112,6 +112,7 @@ class PublicationSwitchTest extends SubscriptionTestBase {
         String optionSql = "ALTER PUBLICATION changes SET (publish_via_partition_root = %s)";
         executeOnSource("ALTER PUBLICATION changes ADD TABLE events;" + optionSql.formatted(wasViaRoot));
         alterSubscription("REFRESH PUBLICATION WITH (copy_data = false)");
+        executeOnSource("INSERT INTO events VALUES (3, 1)");
         try (Connection older = postgres.connect(databaseName)) {
             TestCluster.executeSql(older, "BEGIN; INSERT INTO events VALUES (1, 1)");
             executeOnSource(optionSql.formatted(!wasViaRoot));
@@ -123,7 +124,7 @@ class PublicationSwitchTest extends SubscriptionTestBase {
         alterSubscription("ENABLE");
 
         awaitMarker();
-        assertThat(readRows(target, "TABLE events")).containsExactly("1|2", "2|2");
+        assertThat(readRows(target, "TABLE events")).containsExactly("1|2", "2|2", "3|2");
         assertThat(readRows(target, "SELECT srrelid FROM pg_subscription_rel")).hasSize(wasViaRoot ? 4 : 3);
     }
 
