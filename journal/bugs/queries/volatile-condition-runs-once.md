@@ -14,7 +14,10 @@ volatile conjuncts become such a filter. Those of an outer join read a marker of
 
 A call therefore runs for each row of a join even if it reads only one input, as on the local executor. PostgreSQL would move that condition to the input's scan.
 
-**Not covered.** In the condition of a `FULL JOIN`, or of an outer join that reads no column of its preserved input, a volatile operand of `IN (subquery)` still runs for each row of one input.
+A volatile operand of `IN (subquery)` makes an outer join lateral. In a `FULL JOIN` it is compared with an array of the subquery's rows.
+
+**Not covered.** In a `FULL JOIN`, such an operand that is a row or an array still runs for each row of one input, because the array comparison takes neither.
+`QueryKnownIssuesTest.evaluatesVolatileRowOperandOfFullJoinForEachPair` shows it.
 
 **Cost.** One more random number for each row. A volatile condition no longer reduces an input before its join.
 

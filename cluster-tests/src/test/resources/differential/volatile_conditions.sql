@@ -53,6 +53,10 @@ SELECT is_half(count(s.rate), 2000), count(*) FROM events LEFT JOIN (SELECT 0.5 
 SELECT is_half(count(k.kind), 2000), count(*) FROM events e LEFT JOIN kinds k ON e.kind = k.kind AND floor(random() * 8) IN (SELECT kind FROM kinds);
 SELECT count(k.kind), count(*) FROM kinds k RIGHT JOIN events e ON e.kind = k.kind AND nextval('calls') % 16 IN (SELECT 5 FROM sampling);
 SELECT is_half(count(k.kind), 2000), count(*) FROM events e LEFT JOIN kinds k ON k.kind < e.id + 4 AND k.kind > e.id - 3000 AND k.kind = 0 AND random() < (SELECT rate FROM sampling);
+SELECT count(s.rate), count(*) FROM events LEFT JOIN sampling s ON nextval('calls') % 16 IN (SELECT kind FROM kinds);
+SELECT count(s.rate), count(*) FROM sampling s RIGHT JOIN events ON nextval('calls') % 16 NOT IN (SELECT kind FROM kinds);
+SELECT count(e.id + k.kind) FROM events e FULL JOIN kinds k ON e.kind = k.kind AND nextval('calls') % 16 IN (SELECT 5 FROM sampling);
+SELECT is_half(count(e.id + k.kind), 2000) FROM events e FULL JOIN kinds k ON e.kind = k.kind AND random() >= ALL (SELECT rate FROM sampling);
 SELECT is_half(count(k.kind), 2000) FROM events e JOIN kinds k ON (e.kind = k.kind OR e.id = -k.kind) AND random() < (SELECT rate FROM sampling);
 SELECT is_half(count(e.id), 2000) FROM kinds k LEFT JOIN LATERAL (SELECT id FROM events WHERE kind = k.kind) e ON random() < k.rate;
 SELECT is_half(count(*), 2000) FROM sampling s JOIN generate_series(1, (s.rate * 4000)::int) ON random() < 0.5;

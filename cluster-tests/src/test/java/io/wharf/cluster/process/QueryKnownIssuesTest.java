@@ -54,6 +54,15 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "evaluated once")
+    void evaluatesVolatileRowOperandOfFullJoinForEachPair() throws SQLException {
+        assertThat(queryValue("""
+                SELECT CASE WHEN count(a + b) IN (0, 1000) THEN 'evaluated once' ELSE 'evaluated for each pair' END
+                FROM generate_series(1, 1000) a FULL JOIN generate_series(1, 1) b
+                ON a / 2000 + 1 = b AND (random() < 0.5, 1) IN (SELECT true, 1)""")).isEqualTo("evaluated for each pair");
+    }
+
+    @Test
     void changesSettingAfterSort() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {

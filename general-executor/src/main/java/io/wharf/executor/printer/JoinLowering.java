@@ -98,6 +98,13 @@ final class JoinLowering {
     /** A subquery that reads both inputs makes the join a lateral one, with the condition as a filter. */
     private Plan lowerOuterJoin() {
         Expression condition = extractSubqueries(join.condition(), List.of());
+        if (hasSubquery(condition) && VolatileConditions.hasVolatileCall(condition)) {
+            // The lateral join must be correlated even if the condition reads no column of the preserved input.
+            Symbol marker = createSymbol.apply(SqlType.BOOLEAN);
+            (join.kind() == Plan.JoinKind.LEFT ? leftValues : rightValues)
+                    .add(new Plan.Assignment(marker, Expressions.TRUE));
+            condition = VolatileConditions.guardCalls(condition, new Expression.Column(marker));
+        }
         Plan left = Plans.appendOutputs(join.left(), leftValues);
         Plan right = Plans.appendOutputs(join.right(), rightValues);
         if (!hasSubquery(condition)) {
@@ -117,6 +124,16 @@ final class JoinLowering {
 
     /** Replaces each subquery that reads at most one input, with the expressions that guard it, by a column of that input. Its value is needed only where all {@code guards} are TRUE. */
     private Expression extractSubqueries(Expression expression, List<Expression> guards) {
+        // A FULL JOIN cannot be lateral, so a volatile operand is compared with an array of the subquery's rows.
+        if (join.kind() == Plan.JoinKind.FULL
+                && expression instanceof Expression.SubqueryComparison(var operator, var all, var operands, Plan query)
+                && VolatileConditions.hasVolatileCall(expression)
+                && operands.size() == 1
+                && operands.getFirst().type().elementType() == null) {
+            Expression rows = new Expression.ArraySubquery(
+                    SqlType.createArray(query.getOutputTypes().getFirst()), query);
+            return extractSubqueries(new Expression.ArrayComparison(operator, all, operands.getFirst(), rows), guards);
+        }
         boolean isConditional = expression instanceof Expression.Case
                 || expression instanceof Expression.Coalesce
                 || expression instanceof Expression.And

@@ -59,7 +59,8 @@ record VolatileConditions(ExpressionPrinter expressions, Supplier<String> aliase
                 guardCalls(condition, expressions.wrapFragment("(" + tautology + ")", SqlType.BOOLEAN)), input);
     }
 
-    private static Expression guardCalls(Expression value, Expression guard) {
+    /** Makes each volatile call in {@code value} read {@code guard}, which is always TRUE. */
+    static Expression guardCalls(Expression value, Expression guard) {
         return isVolatileCall(value)
                 ? Expressions.guardValue(value, guard)
                 : Expressions.mapOperands(value, operand -> guardCalls(operand, guard));
