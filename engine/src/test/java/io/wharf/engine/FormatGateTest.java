@@ -102,6 +102,8 @@ class FormatGateTest {
                 "ALTER TABLE t ADD CHECK (gcd(n, 2.0) > 0)",
                 "ALTER TABLE t ADD b cidr DEFAULT '10.1.2'",
                 "ALTER TABLE t ADD bs cidr[] DEFAULT '{10/8,NULL,10/24}'",
+                "CREATE VIEW casts AS SELECT '10.1'::text::cidr",
+                "CREATE VIEW presences AS SELECT t IS DISTINCT FROM NULL FROM t",
                 "CREATE VIEW numbers AS SELECT j @? '$[*] ? (@ > .5)' FROM t",
                 "CREATE VIEW escapes AS SELECT item FROM t, jsonb_path_query(j, '$.\"\\x41\"') item",
                 "CREATE INDEX ON t (regexp_substr(s, 'b', 1, 1, '', 1))",
@@ -110,6 +112,7 @@ class FormatGateTest {
                 "CREATE FUNCTION find_b(s text) RETURNS int LANGUAGE sql AS 'SELECT regexp_instr(s, ''b'', 2)'");
         List<String> versionSixStatements = List.of(
                 "ALTER TABLE t ADD CHECK (c <> '10.1.2.3/8')",
+                "CREATE TABLE joined AS SELECT a FROM (SELECT 1) one LEFT JOIN (SELECT 1::amount AS a) other ON false",
                 "CREATE VIEW grouped AS SELECT count_rows(n) FROM t GROUP BY count_rows(n)",
                 "CREATE FUNCTION describe_one() RETURNS text RETURN describe_value(1)");
         try (TestCluster cluster = new TestCluster(
@@ -125,7 +128,8 @@ class FormatGateTest {
                 session.execute("""
                         CREATE TABLE t (s text CHECK (regexp_instr(s, 'b') > gcd(1, 2)), n numeric, j jsonb, c cidr DEFAULT '10.1/16' CHECK (c <> '::/0'));
                         CREATE VIEW paths AS SELECT j @? 'strict $.a_1[0 to last].** ? (@."b\\n" >= 1.5e3 && @ != $x)' FROM t;
-                        CREATE TABLE computed AS SELECT gcd(4.0, 2), '10.1.2'::cidr; CREATE DOMAIN amount int;
+                        CREATE TABLE computed AS SELECT gcd(4.0, 2), '10.1.2'::cidr; CREATE DOMAIN amount int NOT NULL;
+                        CREATE TABLE amounts AS SELECT 1::amount;
                         CREATE FUNCTION count_rows(minimum numeric) RETURNS bigint STABLE RETURN (SELECT count(*) FROM t WHERE n > minimum);
                         CREATE FUNCTION describe_value(int) RETURNS text RETURN 'int';
                         CREATE FUNCTION describe_value(amount) RETURNS text RETURN 'amount'""");

@@ -165,6 +165,15 @@ class FunctionBodyTest extends AccessTestBase {
     }
 
     @Test
+    void earlierReleaseCanBindARenamedFunction() {
+        local.execute("CREATE FUNCTION public.add_one(n int) RETURNS int RETURN add_one.n + 1");
+        local.execute("ALTER FUNCTION add_one RENAME TO increment");
+        removeResolutions();
+
+        assertThat(remote.queryValue("SELECT increment(1)")).isEqualTo("2");
+    }
+
+    @Test
     void stringBodyFollowsNames() {
         local.execute(
                 "CREATE FUNCTION public.read_weight() RETURNS int LANGUAGE sql SET search_path = public AS 'SELECT (SELECT max(weight) FROM members)'");

@@ -51,7 +51,7 @@ public final class NetworkFormat {
         }
     }
 
-    /** Returns whether the valid cidr {@code text} has fewer octets than its prefix length reaches, or fewer than four without one. */
+    /** Returns whether the cidr {@code text} has fewer octets than its prefix length reaches, or fewer than four without one. */
     public static boolean omitsNetworkOctets(String text) {
         Matcher matcher = ADDRESS.matcher(text);
         return matcher.matches()

@@ -261,6 +261,9 @@ final class Coercions {
         context.getTextForms().recordCast(operand.type(), target);
         if (operand instanceof Expression.Constant constant) {
             context.getZonedLiterals().recordFoldedCast(constant.type(), target);
+            if (target.kind() == TypeKind.CIDR && constant.value() instanceof String text) {
+                DefinitionVersions.checkLiteral(context, text, target);
+            }
             try {
                 Expression result = new Expression.Constant(
                         target,

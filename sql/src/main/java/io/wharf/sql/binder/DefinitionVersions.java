@@ -1,6 +1,8 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.data.format.NetworkFormat;
 import io.wharf.data.format.TextFormat;
@@ -9,6 +11,7 @@ import io.wharf.sql.plan.ConstantChecker;
 import io.wharf.sql.plan.Expression;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Refuses, with 55000, a new definition that a release of the cluster's format version cannot bind, since that release would fail
@@ -20,6 +23,8 @@ final class DefinitionVersions {
         REGEX_POSITION_ARGUMENTS(5, "these arguments of regexp_instr or regexp_substr"),
         JAVASCRIPT_PATH_SYNTAX(5, "a JSON path with a comment, or with a number, name or escape that JSON lacks"),
         ABBREVIATED_CIDR(5, "a cidr with omitted octets"),
+        WHOLE_ROW_BESIDE_NULL(5, "a comparison of a whole row with NULL"),
+        NULL_IN_DOMAIN(6, "a column of a NOT NULL domain from a query with an outer join"),
         HOST_BESIDE_CIDR(6, "a comparison of a cidr with an untyped host address"),
         GROUPED_FUNCTION_CALL(6, "a grouped call of a function that has a subquery or FROM"),
         DOMAIN_OVERLOAD(6, "a function body that chooses among overloads with a domain");
@@ -37,7 +42,22 @@ final class DefinitionVersions {
 
     static void checkConstruct(BindContext context, Construct construct) {
         if (context.isInNewDefinition()) {
-            context.getEnvironment().formatCheck().accept("storing " + construct.description, construct.formatVersion);
+            requireVersion(context, construct);
+        }
+    }
+
+    private static void requireVersion(BindContext context, Construct construct) {
+        context.getEnvironment().formatCheck().accept("storing " + construct.description, construct.formatVersion);
+    }
+
+    /** {@code table} gets the rows of the query that {@code context} has bound. Earlier releases check each domain at each write of a row. */
+    static void checkQueryColumns(BindContext context, TableDefinition table) {
+        if (context.mayLackRows()
+                && table.columns().stream()
+                        .flatMap(column -> new UserTypes(context).findDomain(column.domainId()).stream())
+                        .flatMap(domain -> Stream.ofNullable(domain.base()))
+                        .anyMatch(ColumnDefinition::notNull)) {
+            requireVersion(context, Construct.NULL_IN_DOMAIN);
         }
     }
 
@@ -63,7 +83,7 @@ final class DefinitionVersions {
         return constant != null && constant.value() instanceof String text && !JsonPathTokens.hasOnlyJsonTokens(text);
     }
 
-    /** {@code text} is a valid input of {@code type}. */
+    /** If {@code type} is an array, {@code text} must be a valid input of it. */
     static void checkLiteral(BindContext context, String text, SqlType type) {
         SqlType elementType = type.elementType();
         if (type.kind() == TypeKind.CIDR && context.isInNewDefinition() && NetworkFormat.omitsNetworkOctets(text)) {

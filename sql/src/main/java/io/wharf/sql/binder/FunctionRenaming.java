@@ -23,8 +23,8 @@ record FunctionRenaming(BindEnvironment environment, FunctionDefinition function
         } else if (resolution == null || resolution.kind() == Resolution.Kind.AT_CALL) {
             return renamed;
         }
-        // An inferred resolution can be removed, and then the original text applies again.
-        return (resolution.kind() == Resolution.Kind.INFERRED ? editBody(function.withResolution(null)) : renamed)
+        // The original text applies on a node of 13aa3cd3, and after the resolution is removed.
+        return editBody(function.withResolution(null))
                 .withResolution(editBody(function).resolution());
     }
 

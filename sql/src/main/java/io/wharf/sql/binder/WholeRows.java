@@ -88,8 +88,11 @@ final class WholeRows {
         if (!testsEquality && !symbol.equals("<>") && !symbol.equals(ExpressionSyntax.IS_DISTINCT_FROM)) {
             throw WharfException.createUnsupported("ordering whole-row references");
         }
-        if (!symbol.startsWith("IS") && (isNullLiteral(left) || isNullLiteral(right))) {
-            return Coercions.createNull(SqlType.BOOLEAN);
+        if (isNullLiteral(left) || isNullLiteral(right)) {
+            DefinitionVersions.checkConstruct(binder.getContext(), DefinitionVersions.Construct.WHOLE_ROW_BESIDE_NULL);
+            if (!symbol.startsWith("IS")) {
+                return Coercions.createNull(SqlType.BOOLEAN);
+            }
         }
         List<Expression> absences = List.of(testAbsence(left), testAbsence(right));
         Expression areEqual =
