@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class Counters {
 
     /** The bound is raised by this many blocks at once, so that most reservations need no second write. */
     private static final int BOUND_BLOCK_COUNT = 16;
+
+    /** A block has at most this fraction of the remaining values of a generator, so that other nodes and a dump get the rest. */
+    private static final int REMAINING_VALUES_DIVISOR = 64;
 
     /** The last {@code setval}: a generator has {@code state} just before its counter yields {@code number}. */
     record Reset(long number, Generator.State state) {}
@@ -82,7 +86,7 @@ public final class Counters {
     /** Throws {@link StoreUnavailableException} if a block is needed and cannot be reserved. */
     long takeNumber(long counterId) {
         Block block = blocks.get(counterId, Block::new);
-        return block.takeNumber(block.lastFailure);
+        return block.takeNumber(null, block.lastFailure);
     }
 
     /** Returns a number above all that the counter has yielded on any node. */
@@ -116,6 +120,27 @@ public final class Counters {
 
     /** Gives {@code state} to the blocks that are reserved from now on. The caller makes each node call {@link #discardBlock}. */
     void resetState(long counterId, Generator.State state) {
+        resetState(counterId, _ -> state);
+    }
+
+    boolean hasReset(long counterId) {
+        return readReservedRange(counterId).reset() != null;
+    }
+
+    /**
+     * As {@link #resetState}, with a state that follows both {@code value} and all reserved values. Changes nothing if the values
+     * since the last reset all follow {@code value}.
+     */
+    void advanceBeyond(Generator generator, long value) {
+        Generator.State origin =
+                selectOrigin(generator, readReservedRange(generator.counterId()).reset()).state;
+        if (!generator.skipValues(origin, value).equals(origin)) {
+            resetState(
+                    generator.counterId(), reserved -> generator.skipValues(computeState(generator, reserved), value));
+        }
+    }
+
+    private void resetState(long counterId, Function<StoredBound, Generator.State> selectState) {
         PolicyPause.awaitEnd(log.getStore());
         String reservationId = UUID.randomUUID().toString();
         AtomicLong attemptedNumber = new AtomicLong(Long.MAX_VALUE);
@@ -127,11 +152,16 @@ public final class Counters {
                         return stored;
                     }
                     // It skips one number, so that the numbers of resets are in their order.
-                    long limit = (stored.equals(ABSENT) ? readBound(counterId).limit() : stored.limit()) + 1;
+                    StoredBound reserved = completeRange(counterId, stored);
+                    long limit = reserved.limit() + 1;
                     attemptedNumber.set(limit);
-                    return new StoredCounter(limit, reservationId, new Reset(limit, state));
+                    return new StoredCounter(limit, reservationId, new Reset(limit, selectState.apply(reserved)));
                 });
         raiseBound(counterId, new StoredBound(counter.limit(), counter.reset()));
+    }
+
+    private StoredBound completeRange(long counterId, StoredCounter stored) {
+        return stored.equals(ABSENT) ? readBound(counterId) : new StoredBound(stored.limit(), stored.reset());
     }
 
     void discardBlock(long counterId) {
@@ -209,11 +239,13 @@ public final class Counters {
         /**
          * Callers that waited for a failed reservation share its failure, instead of each awaiting a timeout in turn.
          *
+         * @param generator limits the size of a new block, if present
          * @param earlierFailure the value of {@code lastFailure} before the caller waited for the monitor
          */
-        synchronized long takeNumber(@Nullable StoreUnavailableException earlierFailure) {
+        synchronized long takeNumber(
+                @Nullable Generator generator, @Nullable StoreUnavailableException earlierFailure) {
             if (next == limit) {
-                runRequest(this::reserveNumbers, earlierFailure);
+                runRequest(() -> reserveNumbers(generator), earlierFailure);
             }
             return next++;
         }
@@ -245,28 +277,38 @@ public final class Counters {
                 }
                 checkedRevision = topologyRevision;
             }
-            long number = takeNumber(earlierFailure);
+            long number = takeNumber(generator, earlierFailure);
             Reset origin = selectOrigin(generator, reset);
             return generator.computeValue(origin.state, number - origin.number);
         }
 
-        private void reserveNumbers() {
+        private void reserveNumbers(@Nullable Generator generator) {
             boolean isBusy = System.nanoTime() - reservedAtNanos < TARGET_BLOCK_DURATION.toNanos();
-            long newSize = Math.clamp(isBusy ? size * 2 : size / 2, MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
+            long targetSize = Math.clamp(isBusy ? size * 2 : size / 2, MIN_BLOCK_SIZE, MAX_BLOCK_SIZE);
             String reservationId = UUID.randomUUID().toString();
+            AtomicLong attemptedSize = new AtomicLong();
             StoredCounter counter =
                     objects.updateValue(log.getCounterPrefix() + counterId, StoredCounter.class, ABSENT, stored -> {
                         if (stored.reservationId().equals(reservationId)) {
                             return stored;
                         }
+                        StoredBound reserved = completeRange(counterId, stored);
+                        long blockSize = generator == null
+                                ? targetSize
+                                : Math.clamp(
+                                        generator.countRemainingSteps(computeState(generator, reserved))
+                                                / REMAINING_VALUES_DIVISOR,
+                                        1,
+                                        targetSize);
+                        attemptedSize.set(blockSize);
                         if (stored.equals(ABSENT)) {
-                            StoredBound storedBound = readBound(counterId);
                             return new StoredCounter(
-                                    Math.max(bound, storedBound.limit()) + newSize, reservationId, storedBound.reset());
+                                    Math.max(bound, reserved.limit()) + blockSize, reservationId, reserved.reset());
                         }
-                        ensureBound(stored.limit() + newSize, newSize);
-                        return new StoredCounter(stored.limit() + newSize, reservationId, stored.reset());
+                        ensureBound(stored.limit() + blockSize, blockSize);
+                        return new StoredCounter(stored.limit() + blockSize, reservationId, stored.reset());
                     });
+            long newSize = attemptedSize.get();
             ensureBound(counter.limit(), newSize);
             limit = counter.limit();
             reset = counter.reset();

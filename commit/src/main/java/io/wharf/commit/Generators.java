@@ -65,15 +65,7 @@ public final class Generators {
     /** Returns once every node that is up continues from {@code state}. It cannot be cancelled, and each failure is 40003. */
     public void setState(Generator generator, Generator.State state) {
         try {
-            var _ = Cancellation.runUncancellably(() -> {
-                try {
-                    counters.resetState(generator.counterId(), state);
-                } finally {
-                    // A write that failed may have been applied.
-                    discardBlocks(generator);
-                }
-                return true;
-            });
+            runReset(generator, () -> counters.resetState(generator.counterId(), state));
         } catch (WharfException | StoreUnavailableException e) {
             throw new WharfException(
                             SqlState.STATEMENT_COMPLETION_UNKNOWN,
@@ -81,6 +73,35 @@ public final class Generators {
                             e)
                     .withHint("Call setval again.");
         }
+    }
+
+    /** Returns whether the state of {@code generator} has ever been set. */
+    public boolean hasReset(Generator generator) {
+        return counters.hasReset(generator.counterId());
+    }
+
+    /** Returns once no node that is up yields {@code value} or an earlier one. It never moves {@code generator} back, so each failure is 57P03. */
+    public void advanceBeyond(Generator generator, long value) {
+        try {
+            runReset(generator, () -> counters.advanceBeyond(generator, value));
+        } catch (WharfException | StoreUnavailableException e) {
+            throw new WharfException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "cannot advance %s: %s".formatted(generator.description(), e.getMessage()),
+                    e);
+        }
+    }
+
+    private void runReset(Generator generator, Runnable reset) {
+        var _ = Cancellation.runUncancellably(() -> {
+            try {
+                reset.run();
+            } finally {
+                // A write that failed may have been applied.
+                discardBlocks(generator);
+            }
+            return true;
+        });
     }
 
     /** Throws if a node neither responds nor is evicted. */

@@ -39,8 +39,19 @@ public record Generator(
         return stepCount < 0 ? state : new State(state.lastValue + increment * stepCount, true);
     }
 
-    /** Returns -1 if a change of the bounds has left {@code state} outside them. */
-    private long countRemainingSteps(State state) {
+    /** Returns {@code state} after all its values up to {@code value}, which is within the bounds. */
+    public State skipValues(State state, long value) {
+        if (increment > 0 ? value < state.lastValue : value > state.lastValue) {
+            return state;
+        }
+        long stepCount = increment > 0
+                ? Long.divideUnsigned(value - state.lastValue, increment)
+                : Long.divideUnsigned(state.lastValue - value, -increment);
+        return new State(state.lastValue + increment * stepCount, true);
+    }
+
+    /** Returns the number of values after the {@code lastValue} of {@code state}, or -1 if a change of the bounds has left it outside them. */
+    public long countRemainingSteps(State state) {
         if (state.lastValue < minValue || state.lastValue > maxValue) {
             return -1;
         }

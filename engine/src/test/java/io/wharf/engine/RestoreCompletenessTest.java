@@ -81,6 +81,71 @@ class RestoreCompletenessTest extends AccessTestBase {
         assertThat(local.queryValue("SELECT nextval('parcels_id_seq') > 100")).isEqualTo("true");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE parcels (id serial, item int)",
+                "CREATE TABLE parcels (id int GENERATED ALWAYS AS IDENTITY, item int)",
+                "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id int DEFAULT nextval('parcels_id_seq'), item int)",
+                "CREATE SEQUENCE parcels_id_seq INCREMENT -3; CREATE TABLE parcels (id int DEFAULT nextval('parcels_id_seq'), item int)"
+            })
+    void generatorSkipsRestoredValuesAfterAReset(String createSql) {
+        String insertSql = "INSERT INTO parcels (item) SELECT generate_series(1, %d)";
+        local.execute(createSql);
+        local.execute(insertSql.formatted(20));
+        String firstId = local.queryValue("SELECT id FROM parcels WHERE item = 1");
+        for (String resetSql : List.of(
+                "SELECT setval('parcels_id_seq', %s, false)".formatted(firstId),
+                "SELECT setval('parcels_id_seq', %s, false)".formatted(firstId),
+                "ALTER SEQUENCE parcels_id_seq RESTART")) {
+            String version = readVersion();
+            local.execute("TRUNCATE parcels");
+            local.execute(resetSql);
+            // One node keeps a block of low values, while the other reserves beyond the past ones.
+            local.execute(insertSql.formatted(1));
+            remote.execute(insertSql.formatted(resetSql.startsWith("ALTER") ? 2000 : 1));
+            remote.execute("RESTORE TABLE parcels TO VERSION AS OF " + version);
+
+            local.execute(insertSql.formatted(20));
+            remote.execute(insertSql.formatted(20));
+            assertThat(remote.queryValue("SELECT count(*) - count(DISTINCT id) FROM parcels"))
+                    .as(resetSql)
+                    .isEqualTo("0");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void generatorContinuesAfterARecreatedOwnedSequence(boolean wasSerial) {
+        String createSql = """
+                CREATE TABLE parcels (id int NOT NULL, item int); CREATE SEQUENCE parcels_id_seq OWNED BY parcels.id;
+                ALTER TABLE parcels ALTER id SET DEFAULT nextval('parcels_id_seq')""";
+        local.execute(wasSerial ? "CREATE TABLE parcels (id serial, item int)" : createSql);
+        local.execute("INSERT INTO parcels (item) SELECT generate_series(1, 5)");
+        String version = readVersion();
+        local.execute("DROP TABLE parcels; " + createSql);
+        local.execute("INSERT INTO parcels (item) SELECT generate_series(1, 1000)");
+        local.execute("RESTORE TABLE parcels TO VERSION AS OF " + version);
+
+        assertThat(local.queryValue("INSERT INTO parcels (item) VALUES (6) RETURNING id > 1000"))
+                .isEqualTo("true");
+        if (!wasSerial) {
+            assertThat(local.query("SELECT relname FROM pg_class WHERE relkind = 'S' AND relname LIKE 'parcels%'"))
+                    .containsExactly("parcels_id_seq");
+        }
+    }
+
+    @Test
+    void restoreDoesNotAdvanceAnotherOwnersSequence() {
+        local.execute(
+                "CREATE SEQUENCE numbers; GRANT USAGE ON numbers TO PUBLIC; GRANT CREATE ON SCHEMA public TO PUBLIC");
+        local.execute("SELECT setval('numbers', 10)");
+        first.execute("CREATE TABLE parcels (id int DEFAULT nextval('numbers')); INSERT INTO parcels VALUES (1000000)");
+        first.execute("RESTORE TABLE parcels TO VERSION AS OF " + readVersion());
+
+        assertThat(local.queryValue("SELECT nextval('numbers')")).isEqualTo("11");
+    }
+
     @Test
     void defaultNeverNamesADroppedSequence() {
         local.execute(

@@ -21,6 +21,17 @@ class SequenceTest extends AccessTestBase {
         assertThat(remote.queryValue(INSERT)).isEqualTo("5");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"MAXVALUE 10", "INCREMENT -5 MINVALUE -46"})
+    void nodesShareAllValuesOfASmallSequence(String options) {
+        local.execute("CREATE SEQUENCE ids " + options);
+        for (int index = 0; index < 10; index++) {
+            String value = (index % 2 == 0 ? local : remote).queryValue("SELECT nextval('ids')");
+            assertThat(local.queryValue("SELECT last_value FROM ids")).isEqualTo(value);
+        }
+        local.expectError("SELECT nextval('ids')", "2200H");
+    }
+
     @Test
     void nodesNeverYieldTheSameValue() throws Exception {
         local.execute("CREATE SEQUENCE ids INCREMENT -3; CREATE TABLE items (id bigint DEFAULT nextval('ids'), n int)");

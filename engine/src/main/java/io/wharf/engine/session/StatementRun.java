@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
@@ -10,6 +11,7 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.access.Principal;
+import io.wharf.engine.access.RestoredGenerators;
 import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.access.StatementRoles;
 import io.wharf.engine.history.HistoryEntry;
@@ -30,6 +32,7 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.state.DatabaseState;
@@ -301,6 +304,32 @@ final class StatementRun implements StatementScope, SchemaHistory {
     public ExecutionContext createOwnerContext(
             TableDefinition table, DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
         return context.createOwnerContext(table, snapshot.getCatalog()).createContext(snapshot, inputs);
+    }
+
+    @Override
+    public void advanceRestoredGenerators(
+            SchemaCatalog replacedCatalog,
+            SchemaCatalog restoredCatalog,
+            long targetId,
+            DatabaseSnapshot past,
+            long pastId) {
+        if (!session.services
+                .commitService()
+                .getEnvironment()
+                .getClusterFormat()
+                .allowsFeature(FormatFeature.SEQUENCES)) {
+            return;
+        }
+        try {
+            new RestoredGenerators(
+                            session.database.getDatabase().getGenerators(),
+                            replacedCatalog,
+                            restoredCatalog,
+                            access.getPrincipal().isSuperuser())
+                    .advanceGenerators(targetId, past, pastId);
+        } catch (StoreUnavailableException e) {
+            throw StorageErrors.translateError(e);
+        }
     }
 
     @Override

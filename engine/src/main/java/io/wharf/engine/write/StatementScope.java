@@ -29,6 +29,14 @@ public interface StatementScope {
     /** Returns the changes that {@code command} makes to {@code catalog}, owners and grants included, or null if it is no DDL. */
     Command.@Nullable ChangeSchema planSchemaChange(Command command, SchemaCatalog catalog);
 
+    /** Advances the generators of the table {@code targetId}, which RESTORE TABLE has filled from the table {@code pastId} of {@code past}. */
+    void advanceRestoredGenerators(
+            SchemaCatalog replacedCatalog,
+            SchemaCatalog restoredCatalog,
+            long targetId,
+            DatabaseSnapshot past,
+            long pastId);
+
     /** Returns the context of one run. {@code inputs} holds input relations besides the system relations. */
     ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs);
 

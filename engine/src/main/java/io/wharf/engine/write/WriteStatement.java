@@ -415,7 +415,7 @@ public final class WriteStatement {
             setOutcome(new WriteOutcome(schemaChange.commandTag(), 0, null, schemaChange.notices()));
             return command instanceof Command.CloneTable clone
                             && !schemaChange.changes().isEmpty()
-                    ? cloneRows(clone, changed)
+                    ? cloneRows(clone, workspace.getSnapshot().getCatalog(), changed)
                     : changed;
         }
         if (!changed.hasChanges()) {
@@ -562,17 +562,18 @@ public final class WriteStatement {
         scope.reportProgress(outcome.rowCount());
     }
 
-    private Workspace cloneRows(Command.CloneTable clone, Workspace workspace) {
+    private Workspace cloneRows(Command.CloneTable clone, SchemaCatalog previousCatalog, Workspace workspace) {
         for (PastTable past : plan.getBoundStatement().pastTables()) {
             if (past.scanId() == clone.sourceId()) {
                 DatabaseState state = scope.getPastState(past.version());
-                return clone.change().commandTag().equals(Command.CloneTable.RESTORE_TAG)
-                        ? workspace.restoreRows(
-                                clone.targetId(), state, past.definition().id())
-                        : workspace.cloneRows(
-                                clone.targetId(),
-                                Workspace.begin(state),
-                                past.definition().id());
+                long pastId = past.definition().id();
+                if (!clone.change().commandTag().equals(Command.CloneTable.RESTORE_TAG)) {
+                    return workspace.cloneRows(clone.targetId(), Workspace.begin(state), pastId);
+                }
+                Workspace restored = workspace.restoreRows(clone.targetId(), state, pastId);
+                scope.advanceRestoredGenerators(
+                        previousCatalog, restored.getSnapshot().getCatalog(), clone.targetId(), state, pastId);
+                return restored;
             }
         }
         return workspace.cloneRows(clone.targetId(), workspace, clone.sourceId());

@@ -123,7 +123,9 @@ final class PastReferences {
         List<SchemaChange> changes = new ArrayList<>();
         for (SequenceDefinition sequence : Iterables.filter(pastCatalog.getRelations(), SequenceDefinition.class)) {
             boolean isOwned = sequence.isOwnedByTable(past.id());
-            RelationDefinition existing = catalog.findRelation(sequence.id()).orElse(null);
+            RelationDefinition existing = catalog.findRelation(sequence.id())
+                    .or(() -> findRecreatedSequence(sequence.id()))
+                    .orElse(null);
             if (existing instanceof SequenceDefinition current) {
                 if (isOwned
                         && current.isOwnedByTable(target.id())
@@ -152,6 +154,19 @@ final class PastReferences {
         return changes;
     }
 
+    /** Returns the sequence that has the name and the owning column of the dropped sequence {@code pastId} of the past table. */
+    private Optional<RelationDefinition> findRecreatedSequence(long pastId) {
+        if (catalog.findRelation(pastId).isPresent()
+                || !(pastCatalog.findRelation(pastId).orElse(null) instanceof SequenceDefinition dropped)
+                || !(dropped.owningColumn() instanceof SequenceDefinition.OwningColumn(long tableId, int columnId))
+                || tableId != past.id()) {
+            return Optional.empty();
+        }
+        return catalog.findRelation(target.schemaName(), dropped.name())
+                .filter(relation -> relation instanceof SequenceDefinition current
+                        && new SequenceDefinition.OwningColumn(target.id(), columnId).equals(current.owningColumn()));
+    }
+
     /** Returns the target with defaults on the sequences that exist after {@code sequenceChanges}. Throws 42P01 if one is missing. */
     private TableDefinition restoreDefaults(List<SchemaChange> sequenceChanges) {
         Set<Long> createdIds = Streams.stream(Iterables.filter(sequenceChanges, SchemaChange.CreateRelation.class))
@@ -162,7 +177,9 @@ final class PastReferences {
                                 column,
                                 id -> createdIds.contains(id)
                                         ? Optional.of(id)
-                                        : findSequenceId(id, this::findRestored))
+                                        : findRecreatedSequence(id)
+                                                .map(RelationDefinition::id)
+                                                .or(() -> findSequenceId(id, this::findRestored)))
                         .orElseThrow(
                                 () -> new WharfException(
                                                 SqlState.UNDEFINED_TABLE,

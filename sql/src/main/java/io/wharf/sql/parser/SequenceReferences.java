@@ -6,16 +6,18 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.FunctionDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A stored default calls {@code nextval('#<relation id>')}, so that it keeps its sequence after a rename and under any search path. */
 public final class SequenceReferences {
     private static final String ID_PREFIX = "#";
-    private static final Set<String> FUNCTION_NAMES = Set.of("nextval", "currval", "setval");
+    static final Set<String> FUNCTION_NAMES = Set.of("nextval", "currval", "setval");
     /** It precedes and follows each schema of {@link #formatPathPrefix}. */
     private static final String PATH_SEPARATOR = "\u0001";
 
@@ -33,6 +35,16 @@ public final class SequenceReferences {
     /** Returns the ids of the sequences that the default of {@code column} uses. */
     public static List<Long> listIds(ColumnDefinition column) {
         return column.defaultSql() == null ? List.of() : listIds(column.defaultSql());
+    }
+
+    /** Returns the id of the sequence whose {@code nextval} is the whole default of {@code column}, apart from a cast. */
+    public static Optional<Long> findPlainDefaultId(ColumnDefinition column) {
+        return listIds(column).stream()
+                .filter(id -> Pattern.matches(
+                        "(?i)[(\\s]*(pg_catalog\\.)?nextval\\s*\\(\\s*" + formatReference(id)
+                                + "[)\\s]*(::\\s*\\w+[)\\s]*)?",
+                        Objects.requireNonNull(column.defaultSql())))
+                .findFirst();
     }
 
     /** Returns the ids of the sequences that the body and the defaults of {@code function} depend on. */
