@@ -31,7 +31,7 @@ CREATE UNIQUE INDEX open_invoices ON invoices (number) NULLS NOT DISTINCT WHERE 
 CREATE INDEX ON "Order Lines" (shipped DESC) INCLUDE (weight) WHERE weight > 1;
 CREATE INDEX customers_by_name ON sales.customers (lower(name));
 CREATE VIEW line_details AS SELECT * FROM "Order Lines";
-CREATE VIEW sales.revenue (customer, total) AS
+CREATE VIEW sales.revenue (customer, total) WITH (security_barrier) AS
 SELECT name, sum("unit price") FROM sales.customers c JOIN line_details ON customer_id = c.id GROUP BY name;
 CREATE VIEW sales.named_customers AS SELECT id, name FROM sales.customers GROUP BY id;
 CREATE VIEW all_lines AS TABLE line_details;

@@ -232,6 +232,87 @@ class DumpTest {
                 ALTER TABLE members ADD tenant int DEFAULT 1""", "SET ROLE dump_owner; CREATE TEMPORARY TABLE members AS SELECT 2 AS tenant_id; TABLE orders", "1");
     }
 
+    @Test
+    void viewsAndIndirectCallsIgnoreTemporaryTables() {
+        assertRestoredAnswer("""
+                CREATE TABLE members AS SELECT 1 AS tenant_id;
+                CREATE TABLE orders AS SELECT generate_series(1, 2) AS tenant_id;
+                CREATE FUNCTION read_for_view() RETURNS int LANGUAGE sql STABLE AS 'SELECT tenant_id FROM members';
+                CREATE FUNCTION read_for_caller() RETURNS int LANGUAGE sql STABLE AS 'SELECT tenant_id FROM members';
+                CREATE FUNCTION call_reader() RETURNS int LANGUAGE sql STABLE AS 'SELECT public.read_for_caller()';
+                CREATE FUNCTION read_for_return() RETURNS int LANGUAGE sql STABLE AS 'SELECT tenant_id FROM members';
+                CREATE FUNCTION return_tenant() RETURNS int STABLE RETURN read_for_return();
+                CREATE FUNCTION read_directly() RETURNS int LANGUAGE sql STABLE AS 'SELECT tenant_id FROM members';
+                CREATE VIEW own_tenants AS SELECT read_for_view() AS id UNION SELECT call_reader();
+                ALTER TABLE orders ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON orders USING (tenant_id IN (TABLE own_tenants));
+                GRANT SELECT ON orders, members, own_tenants TO dump_owner""", """
+                SET ROLE dump_owner; CREATE TEMPORARY TABLE members AS SELECT 2 AS tenant_id;
+                SELECT tenant_id, return_tenant(), read_directly() FROM orders""", "1|1|2");
+    }
+
+    @Test
+    void storedExpressionsKeepTheSearchPathsOfTheirFunctions() {
+        assertRestoredAnswer(
+                """
+                CREATE SCHEMA tariff; SET search_path = tariff, public;
+                CREATE FUNCTION tariff.price(x int) RETURNS int IMMUTABLE RETURN x * 2;
+                CREATE FUNCTION public.price(x int) RETURNS int IMMUTABLE RETURN x * 3;
+                CREATE SEQUENCE tariff.numbers START 70; CREATE SEQUENCE public.numbers;
+                CREATE FUNCTION public.compute_total(x int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT price(x)';
+                CREATE FUNCTION public.take_number() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('numbers')$$;
+                CREATE TABLE public.charges (amount int, total int GENERATED ALWAYS AS (compute_total(amount)) STORED, number int DEFAULT take_number());
+                INSERT INTO public.charges (amount, number) VALUES (5, 0)""", "INSERT INTO charges (amount) VALUES (1); SELECT sum(total), max(number) FROM charges", "12|70");
+    }
+
+    @Test
+    void grantedViewThatRemovesRowsRemainsASecurityBarrier() {
+        assertRestoredAnswer("""
+                CREATE TABLE notes AS VALUES (1, '7'), (2, 'secret');
+                CREATE VIEW ungranted AS SELECT * FROM notes WHERE md5(md5(md5(column1::text))) = md5(md5(md5('1')));
+                CREATE VIEW granted AS SELECT * FROM ungranted;
+                CREATE VIEW granted_column AS SELECT * FROM notes WHERE column1 = 1;
+                CREATE VIEW all_notes AS SELECT column1 FROM notes;
+                GRANT SELECT ON granted, all_notes TO dump_owner; GRANT SELECT (column2) ON granted_column TO dump_owner""", """
+                SET ROLE dump_owner;
+                SELECT column1, (SELECT string_agg(relname, ',' ORDER BY relname) FROM pg_class
+                    WHERE relnamespace = 'public'::regnamespace AND reloptions IS NOT NULL)
+                FROM granted WHERE column2::int = 7""", "1|granted,granted_column");
+    }
+
+    @Test
+    void copiesOfASerialColumnStillShareItsValues() {
+        assertRestoredAnswer("""
+                CREATE TABLE orders (id serial PRIMARY KEY, x int); INSERT INTO orders (x) VALUES (1);
+                CREATE TABLE returns (LIKE orders INCLUDING ALL); CREATE TABLE archive CLONE returns;
+                GRANT INSERT ON returns TO dump_owner""", """
+                INSERT INTO orders (x) SELECT generate_series(1, 50); INSERT INTO archive (x) SELECT generate_series(1, 50);
+                SET ROLE dump_owner; INSERT INTO returns (x) SELECT generate_series(1, 50); RESET ROLE;
+                SELECT count(DISTINCT id) FROM (TABLE orders UNION ALL TABLE returns UNION ALL TABLE archive) AS all_rows""", "151");
+    }
+
+    @Test
+    void returnBodyCallsARenamedFunction() {
+        assertRestoredAnswer("""
+                CREATE FUNCTION old_name(x int) RETURNS int RETURN x + 1;
+                CREATE FUNCTION call_directly() RETURNS int RETURN old_name(1);
+                CREATE FUNCTION call_in_subquery(x int) RETURNS int RETURN (SELECT old_name FROM (SELECT old_name(x)) AS result);
+                ALTER FUNCTION old_name RENAME TO new_name""", "SELECT call_directly(), call_in_subquery(2)", "2|3");
+    }
+
+    @Test
+    void functionThatGroupsByAPrimaryKeyFollowsThatKey() {
+        assertRestoredAnswer("""
+                CREATE TABLE items (id int PRIMARY KEY, weight int); INSERT INTO items VALUES (1, 2);
+                CREATE FUNCTION list_weights(minimum int) RETURNS SETOF int LANGUAGE sql STABLE
+                    BEGIN ATOMIC SELECT weight FROM items WHERE id >= minimum GROUP BY id; END;
+                CREATE FUNCTION read_weight() RETURNS int LANGUAGE sql STABLE AS 'SELECT weight FROM public.items GROUP BY id';
+                CREATE FUNCTION sum_weights() RETURNS bigint STABLE RETURN (SELECT sum(w) FROM list_weights(1) AS w);
+                CREATE VIEW weights AS SELECT w, read_weight() FROM list_weights(0) AS w;
+                CREATE MATERIALIZED VIEW cached_weights AS SELECT sum_weights();
+                ALTER TABLE items ADD minimum int""", "SELECT * FROM weights, cached_weights", "2|2|2");
+    }
+
     /** Runs {@code definitionSql} in Wharf, and {@code querySql} in a restore of its dump on each server. */
     private static void assertRestoredAnswer(String definitionSql, String querySql, String expectedRow) {
         Target source = wharfSource.createDatabase();

@@ -22,6 +22,7 @@ import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.system.ClusterInformation;
 import io.wharf.sql.system.ObjectIdentifiers;
+import io.wharf.sql.system.RelationIndex;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.MemoryRows;
@@ -198,19 +199,39 @@ final class SessionInformation implements ClusterInformation {
                         != Identity.Kind.SERIAL) {
             return object;
         }
-        AccessList tableList = access.getDatabase().getRelation(catalog, table).getAccessList(policy);
-        Set<String> grantees = new HashSet<>(
-                Maps.filterValues(tableList.privilegesByGrantee(), held -> held.contains(Privilege.INSERT))
-                        .keySet());
-        tableList.getColumnGrants().stream()
-                .filter(grant -> grant.privilege() == Privilege.INSERT)
-                .forEach(grant -> grantees.add(grant.grantee()));
-        grantees.remove(tableList.owner());
+        RelationIndex relations = RelationIndex.of(catalog);
+        Set<String> grantees = listInserters(table);
+        // The right of a grantee's copy can end, so only its source's grants count.
+        relations.listSerialColumns(sequence.options().counterId()).stream()
+                .filter(column ->
+                        (column.identity().trusted() || column.identity().sourceTableId() == 0)
+                                && relations.getDisplayedSequence(sequence).id() == sequence.id())
+                .forEach(column -> grantees.addAll(listInserters(column.table())));
+        grantees.remove(access.getDatabase()
+                .getRelation(catalog, table)
+                .getAccessList(policy)
+                .owner());
         AccessList list = object.getAccessList(policy);
         for (String grantee : grantees) {
             list = list.grantPrivileges(grantee, Set.of(Privilege.USAGE), Set.of());
         }
         return new Securable(object.kind(), object.name(), object.key(), object.databaseKey(), list, object.relation());
+    }
+
+    /** Returns a mutable set of the owner of {@code table} and the roles with INSERT on it or on one of its columns. */
+    private Set<String> listInserters(TableDefinition table) {
+        AccessList list =
+                access.getDatabase().getRelation(snapshot.getCatalog(), table).getAccessList(policy);
+        Set<String> roleIds =
+                new HashSet<>(Maps.filterValues(list.privilegesByGrantee(), held -> held.contains(Privilege.INSERT))
+                        .keySet());
+        list.getColumnGrants().stream()
+                .filter(grant -> grant.privilege() == Privilege.INSERT)
+                .forEach(grant -> roleIds.add(grant.grantee()));
+        if (list.owner() != null) {
+            roleIds.add(list.owner());
+        }
+        return roleIds;
     }
 
     @Override

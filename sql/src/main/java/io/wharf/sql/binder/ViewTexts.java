@@ -1,8 +1,11 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.wharf.common.WharfException;
 import io.wharf.data.FunctionDefinition;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
@@ -18,6 +21,7 @@ import io.wharf.sql.parser.RelationRenaming;
 import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,7 +56,21 @@ public final class ViewTexts {
         this.view = replaceQuery(
                 view,
                 ObjectCalls.addAliases(
-                        view.querySql(), this::isRenamed, sql -> isEquivalent(view, replaceQuery(view, sql))));
+                        view.querySql(),
+                        this::isRenamed,
+                        sql -> (outer.equals(Scope.EMPTY) || isOneExpression(sql) || !isOneExpression(view.querySql()))
+                                && isEquivalent(view, replaceQuery(view, sql))));
+    }
+
+    /** Such a body is printed after RETURN, which accepts no alias. */
+    private static boolean isOneExpression(String querySql) {
+        try {
+            var _ = Parser.parseExpression(querySql.replaceFirst("^SELECT ", ""));
+            return true;
+        } catch (WharfException error) {
+            BindContext.requireDefinitionError(error);
+            return false;
+        }
     }
 
     private static ViewDefinition replaceQuery(ViewDefinition view, String sql) {
@@ -120,6 +138,35 @@ public final class ViewTexts {
         return " " + sql + ";";
     }
 
+    /** Returns the tables of which the body of {@code function} reads ungrouped columns, which their primary keys allow. */
+    public static List<TableDefinition> listGroupedTables(FunctionDefinition function, SchemaCatalog catalog) {
+        String bodySql = function.bodySql().toLowerCase(Locale.ROOT);
+        if (!bodySql.contains("group")) {
+            return List.of();
+        }
+        String callSql = "SELECT %s%s(%s)"
+                .formatted(
+                        function.attributes().contains(FunctionDefinition.Attribute.RETURNS_SET) ? "1 FROM " : "",
+                        ObjectReferences.formatReference(function.id(), function.functionName()),
+                        String.join(
+                                ", ", Collections.nCopies(function.parameters().size(), "NULL")));
+        ViewDefinition call = new ViewDefinition(
+                function.id(), function.schemaName(), function.functionName(), List.of(), callSql, List.of());
+        BindContext context = Binder.createContext(new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC));
+        return Streams.stream(Iterables.filter(catalog.getRelations(), TableDefinition.class))
+                .filter(table -> !table.primaryKey().isEmpty()
+                        && (function.readsRelation(table.id())
+                                || bodySql.contains(table.name().toLowerCase(Locale.ROOT)))
+                        && context.dependsOnPrimaryKey(call, table.id()))
+                .toList();
+    }
+
+    private boolean groupsByPrimaryKey(TableDefinition table) {
+        return environment.catalog().findRelation(view.id()).orElse(null) instanceof FunctionDefinition function
+                ? listGroupedTables(function, environment.catalog()).contains(table)
+                : dependsOnPrimaryKey(view, table, environment.catalog());
+    }
+
     /** Returns whether {@code view} reads ungrouped columns of {@code table}, which its primary key allows. */
     public static boolean dependsOnPrimaryKey(ViewDefinition view, TableDefinition table, SchemaCatalog catalog) {
         return !table.primaryKey().isEmpty()
@@ -180,7 +227,7 @@ public final class ViewTexts {
         String sql = formatCurrentName(reference.name(), relation);
         if (restoresColumns && hasChangedColumns(dependency)) {
             if (relation instanceof TableDefinition table
-                    && dependsOnPrimaryKey(view, table, environment.catalog())
+                    && groupsByPrimaryKey(table)
                     && scopesByStar.keySet().stream()
                             .noneMatch(star -> star.offset() == reference.name().offset())) {
                 return sql + formatColumnAliases(reference, dependency);

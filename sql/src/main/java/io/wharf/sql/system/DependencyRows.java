@@ -49,9 +49,15 @@ final class DependencyRows {
 
     void addRelation(RelationDefinition relation) {
         addRow(getRelationAddress(relation), getSchemaAddress(relation), NORMAL);
-        ObjectReferences.listIds(relation)
-                .forEach(id -> catalog.findRelation(id)
-                        .ifPresent(object -> addRow(getRelationAddress(relation), getRelationAddress(object), NORMAL)));
+        // pg_dump can postpone the rule of a view until its functions exist, but not the view itself.
+        ObjectReferences.listIds(relation).stream()
+                .flatMap(id -> catalog.findRelation(id).stream())
+                .forEach(object -> addRow(
+                        object instanceof FunctionDefinition && relation.describeAsView() instanceof ViewDefinition view
+                                ? getRuleAddress(view)
+                                : getRelationAddress(relation),
+                        getRelationAddress(object),
+                        NORMAL));
         switch (relation) {
             case TypeDefinition type ->
                 type.columns()
@@ -63,6 +69,8 @@ final class DependencyRows {
                         .flatMap(resolution -> resolution.listIds().stream())
                         .flatMap(id -> catalog.findRelation(id).stream())
                         .forEach(source -> addRow(getRelationAddress(function), getRelationAddress(source), NORMAL));
+                ViewTexts.listGroupedTables(function, catalog)
+                        .forEach(table -> addRow(getRelationAddress(function), getPrimaryKeyAddress(table), NORMAL));
             }
             case ViewDefinition view -> addView(view);
             case SequenceDefinition sequence -> {
@@ -99,7 +107,7 @@ final class DependencyRows {
     }
 
     private void addView(ViewDefinition view) {
-        ObjectAddress rule = new ObjectAddress("pg_rewrite", oids.getRuleOid(view), 0);
+        ObjectAddress rule = getRuleAddress(view);
         addRow(rule, getRelationAddress(view), INTERNAL);
         for (long sourceId : view.dependencyIds()) {
             List<Integer> columnIds = view.dependencies().stream()
@@ -111,7 +119,7 @@ final class DependencyRows {
             catalog.findRelation(sourceId).ifPresent(source -> {
                 columnIds.forEach(id -> addRow(rule, getColumnAddress(source, id), NORMAL));
                 if (source instanceof TableDefinition table && ViewTexts.dependsOnPrimaryKey(view, table, catalog)) {
-                    addRow(rule, new ObjectAddress("pg_constraint", oids.getPrimaryKeyOid(table), 0), NORMAL);
+                    addRow(rule, getPrimaryKeyAddress(table), NORMAL);
                 }
                 if (columnIds.isEmpty()) {
                     addRow(rule, getRelationAddress(source), NORMAL);
@@ -135,7 +143,7 @@ final class DependencyRows {
             addRow(getRelationAddress(sequence), getSchemaAddress(table), NORMAL);
             addRow(getRelationAddress(sequence), address, isSerial ? AUTOMATIC : INTERNAL);
             if (isSerial) {
-                addRow(getDefaultAddress(table, column), getRelationAddress(sequence), NORMAL);
+                addSequences(getDefaultAddress(table, column), List.of(sequence.id()));
             }
         }
         List<Long> sequenceIds = SequenceReferences.listIds(column);
@@ -147,6 +155,7 @@ final class DependencyRows {
     private void addSequences(ObjectAddress dependent, List<Long> sequenceIds) {
         sequenceIds.forEach(id -> RelationIndex.of(catalog)
                 .findSequence(id)
+                .map(RelationIndex.of(catalog)::getDisplayedSequence)
                 .ifPresent(sequence -> addRow(dependent, getRelationAddress(sequence), NORMAL)));
     }
 
@@ -185,7 +194,7 @@ final class DependencyRows {
 
     private void addPrimaryKey(TableDefinition table) {
         if (!table.primaryKey().isEmpty()) {
-            ObjectAddress constraint = new ObjectAddress("pg_constraint", oids.getPrimaryKeyOid(table), 0);
+            ObjectAddress constraint = getPrimaryKeyAddress(table);
             addRow(new ObjectAddress("pg_class", oids.getPrimaryIndexOid(table), 0), constraint, INTERNAL);
             table.primaryKey()
                     .forEach(index -> addRow(
@@ -201,6 +210,14 @@ final class DependencyRows {
 
     private ObjectAddress getRelationAddress(RelationDefinition relation) {
         return new ObjectAddress(ObjectIdentifiers.getCatalogTableName(relation), oids.getRelationOid(relation), 0);
+    }
+
+    private ObjectAddress getRuleAddress(ViewDefinition view) {
+        return new ObjectAddress("pg_rewrite", oids.getRuleOid(view), 0);
+    }
+
+    private ObjectAddress getPrimaryKeyAddress(TableDefinition table) {
+        return new ObjectAddress("pg_constraint", oids.getPrimaryKeyOid(table), 0);
     }
 
     private ObjectAddress getColumnAddress(RelationDefinition relation, int columnId) {

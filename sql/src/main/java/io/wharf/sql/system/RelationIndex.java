@@ -3,8 +3,10 @@ package io.wharf.sql.system;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Table;
 import io.wharf.data.FunctionDefinition;
@@ -16,6 +18,8 @@ import io.wharf.data.TableDefinition;
 import io.wharf.sql.parser.SequenceReferences;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +36,10 @@ public final class RelationIndex {
     private final Table<String, String, RelationDefinition> relationsBySchemaAndName = HashBasedTable.create();
     private final Map<Long, RelationDefinition> relationsByOid = new HashMap<>();
     private final Map<Long, SequenceDefinition> sequencesById = new TreeMap<>();
+    /** By counter, the permanent serial columns that take its values. */
+    private final ListMultimap<Long, SerialColumn> serialColumnsByCounterId = ArrayListMultimap.create();
+
+    public record SerialColumn(TableDefinition table, Identity identity) {}
 
     private RelationIndex(SchemaCatalog catalog) {
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
@@ -59,6 +67,9 @@ public final class RelationIndex {
                             isUsed.or(reservedNames.get(table.schemaName())::contains));
                 }
                 addRelation(SequenceDefinition.describeIdentity(table, identity, name), oids);
+                if (identity.kind() == Identity.Kind.SERIAL && !SystemCatalog.isTemporarySchema(table.schemaName())) {
+                    serialColumnsByCounterId.put(identity.counterId(), new SerialColumn(table, identity));
+                }
             }
         }
     }
@@ -100,6 +111,24 @@ public final class RelationIndex {
         return findSequence(
                         SequenceDefinition.describeIdentity(table, identity, "").id())
                 .orElseThrow();
+    }
+
+    /**
+     * Returns the sequence that the catalog's texts name in place of {@code sequence}. Serial columns that share a counter name the
+     * same one, so that they share their values in a dump too. It is that of the original table, if that exists.
+     */
+    public SequenceDefinition getDisplayedSequence(SequenceDefinition sequence) {
+        return listSerialColumns(sequence.options().counterId()).stream()
+                .min(Comparator.comparing((SerialColumn column) -> column.identity.sourceTableId() != 0)
+                        .thenComparing(column -> !column.identity.trusted())
+                        .thenComparingLong(column -> column.table.id()))
+                .map(column -> getSequence(column.table, column.identity))
+                .orElse(sequence);
+    }
+
+    /** Returns the permanent serial columns that take the values of the counter {@code counterId}. */
+    public List<SerialColumn> listSerialColumns(long counterId) {
+        return Collections.unmodifiableList(serialColumnsByCounterId.get(counterId));
     }
 
     public Optional<RelationDefinition> findByOid(long oid) {

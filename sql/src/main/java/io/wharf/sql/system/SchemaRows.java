@@ -44,6 +44,7 @@ final class SchemaRows {
     private final ClusterInformation cluster;
     private final ObjectIdentifiers oids;
     private final RelationIndex relations;
+    private final ImplicitOptions implicitOptions;
     private final Map<SequenceDefinition.OwningColumn, String> sequenceNamesByColumn = new HashMap<>();
     private final Map<String, List<Map<String, Object>>> rowsByTable = new HashMap<>();
     private final CatalogMemory memory;
@@ -63,6 +64,7 @@ final class SchemaRows {
         this.cluster = cluster;
         this.oids = new ObjectIdentifiers(catalog);
         this.relations = RelationIndex.of(catalog);
+        this.implicitOptions = new ImplicitOptions(catalog);
         Stream.concat(
                         Stream.of(SystemCatalog.CATALOG_SCHEMA, SystemCatalog.INFORMATION_SCHEMA),
                         catalog.getSchemaNames().stream().sorted())
@@ -105,18 +107,22 @@ final class SchemaRows {
                                                 false)));
                     }
                 });
-        UserObjectRows objects = new UserObjectRows(new UserObjectNames(catalog, searchPath), cluster, this::addRow);
+        UserObjectRows objects =
+                new UserObjectRows(new UserObjectNames(catalog, searchPath), cluster, implicitOptions, this::addRow);
         Iterables.filter(catalog.getRelations(), UserObject.class).forEach(objects::addObject);
     }
 
     private void addSecurityColumns(RelationDefinition relation, Map<String, Object> classRow) {
-        if (relation instanceof ViewDefinition view && !view.options().isEmpty()) {
-            classRow.put(
-                    "reloptions",
-                    view.options().stream()
-                            .sorted()
-                            .map(option -> option.name().toLowerCase(Locale.ROOT) + "=true")
-                            .toList());
+        if (relation instanceof ViewDefinition view) {
+            List<String> options = Stream.of(ViewDefinition.Option.values())
+                    .filter(option -> view.options().contains(option)
+                            || (option == ViewDefinition.Option.SECURITY_BARRIER
+                                    && implicitOptions.needsSecurityBarrier(view)))
+                    .map(option -> option.name().toLowerCase(Locale.ROOT) + "=true")
+                    .toList();
+            if (!options.isEmpty()) {
+                classRow.put("reloptions", options);
+            }
         }
         AccessList list = catalog.getAccessLists().get(new AccessKey.Relation(relation.id()));
         if (list == null || !list.hasRowOrColumnRules()) {

@@ -93,6 +93,7 @@ public record UserObjectNames(SchemaCatalog catalog, List<String> searchPath) {
                         expanded,
                         reference -> Optional.ofNullable(SequenceReferences.findId(reference))
                                 .flatMap(RelationIndex.of(catalog)::findSequence)
+                                .map(RelationIndex.of(catalog)::getDisplayedSequence)
                                 .map(this::formatRegclass)
                                 .orElse(null));
             }

@@ -6,8 +6,6 @@ import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.FunctionDefinition.Attribute;
-import io.wharf.data.ObjectReferences;
-import io.wharf.data.RowPolicy;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
@@ -28,6 +26,7 @@ import java.util.stream.Collectors;
 record UserObjectRows(
         UserObjectNames names,
         ClusterInformation cluster,
+        ImplicitOptions implicitOptions,
         BiFunction<String, Map<String, Object>, Map<String, Object>> rowFactory) {
     private static final long INTERNAL_LANGUAGE_OID = 12;
     private static final long SQL_LANGUAGE_OID = 14;
@@ -138,7 +137,7 @@ record UserObjectRows(
         row.put("prokind", "f");
         row.put("prolang", SQL_LANGUAGE_OID);
         row.put("prosrc", function.bodySql());
-        if (attributes.contains(Attribute.STANDARD_BODY) || isCalledByPolicy(function)) {
+        if (implicitOptions.needsSearchPath(function)) {
             // A dump must restore the search path. PostgreSQL searches temporary tables first, unless the path lists
             // them.
             List<String> schemaNames = new ArrayList<>(function.searchPath());
@@ -179,14 +178,6 @@ record UserObjectRows(
                 !function.results().getFirst().name().isEmpty()
                         ? "TABLE(" + results + ")"
                         : returnsSet ? "SETOF " + results : results);
-    }
-
-    private boolean isCalledByPolicy(FunctionDefinition function) {
-        return names.catalog().getAccessLists().values().stream()
-                .flatMap(list -> list.getRowSecurity().policies().stream())
-                .flatMap(RowPolicy::streamTexts)
-                .flatMap(ObjectReferences::streamIds)
-                .anyMatch(id -> id == function.id());
     }
 
     private String formatColumns(List<ColumnDefinition> columns, boolean withDefaults) {
