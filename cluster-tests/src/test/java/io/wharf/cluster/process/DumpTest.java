@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.bench.harness.PostgresServer;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -289,6 +290,17 @@ class DumpTest {
                 INSERT INTO orders (x) SELECT generate_series(1, 50); INSERT INTO archive (x) SELECT generate_series(1, 50);
                 SET ROLE dump_owner; INSERT INTO returns (x) SELECT generate_series(1, 50); RESET ROLE;
                 SELECT count(DISTINCT id) FROM (TABLE orders UNION ALL TABLE returns UNION ALL TABLE archive) AS all_rows""", "151");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "repeated ids")
+    void cloneOfAnIdentityColumnStillSharesItsValues() {
+        assertRestoredAnswer(
+                "CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY); CREATE TABLE archive CLONE orders",
+                """
+                INSERT INTO orders DEFAULT VALUES; INSERT INTO archive DEFAULT VALUES;
+                SELECT CASE WHEN orders.id = archive.id THEN 'repeated ids' ELSE 'distinct' END FROM orders, archive""",
+                "distinct");
     }
 
     @Test
