@@ -143,3 +143,29 @@ and it was slower in each pair. But the ranges overlap, and the MERGE at 10x is 
 
 The README's latencies at 1x hold: the medians are 16 ms for ingest, 2.1 ms for dashboards and 25 ms for the other databases, against its 18, 2.9 and 42 ms.
 Its MERGE of 1.3 s was not reached in any run of 24bdc51f. Its 12x and its figures of PostgreSQL were not measured again.
+
+## The fixes after e86d9ad0
+
+The same commands, alternating three times between 13aa3cd3 and 38d18950, which has the second sync of storage nodes. Later fixes were not timed. No run had a wrong answer or a failed request.
+
+| At 1x | 13aa3cd3 | 38d18950 |
+|---|---|---|
+| CPU wait, s | 1.1, 0.6, 1.2 | 0.8, 0.3, 0.7 |
+| Ingest p50 after the MERGE, ms | 4.6, 4.3, 4.8 | 4.9, 4.2, 5.1 |
+| Ingest p99 during the MERGE, ms | 14, 14, 13 | 13, 16, 15 |
+| Dashboard p99 during the MERGE, ms | 2.5, 2.2, 2.5 | 2.9, 2.6, 2.5 |
+| Other databases' p99 during the MERGE, ms | 19, 36, 34 | 36, 23, 55 |
+| MERGE, s | 0.73, 1.29, 1.06 | **1.05, 1.61, 1.78** |
+| Burst p99, ms | 63, 61, 63 | 84, 67, 65 |
+| Closed loop, 1,000 queries/s | 46, 49, 44 | 47, 49, 46 |
+
+| At 10x | 13aa3cd3 | 38d18950 |
+|---|---|---|
+| CPU wait, s | 385, 187, 278 | 85, 32, 4 |
+| Ingest p99 from the start of the MERGE, ms | 2,605; 146; 157 | 59, 39, 32 |
+| Dashboard p99 from the start of the MERGE, ms | 4,162; 95; 147 | 21, 25, 9.7 |
+| MERGE, s | 3.74, 1.66, 3.15 | 2.06, 1.29, 1.32 |
+
+At 1x, the second sync does not show on this disk, whose syncs are fast. The first MERGE is again slower in each pair, by half at the median; the cause was not investigated.
+
+At 10x, the host delayed the runs of 13aa3cd3 far more, so they show no gain, only that the new commit holds that load. Its quietest run had an ingest p99 of 32 ms, where 24bdc51f had 20 ms on another machine, so a cost there is possible.
