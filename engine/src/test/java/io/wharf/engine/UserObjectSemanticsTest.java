@@ -22,6 +22,27 @@ class UserObjectSemanticsTest extends EngineTestBase {
     }
 
     @Test
+    void valueOfAPastVersionIsTestedAgainstItsDomain() {
+        local.execute(
+                "CREATE DOMAIN code AS text; CREATE TABLE parcels (code code); INSERT INTO parcels VALUES (NULL), ('')");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("DROP TABLE parcels; ALTER DOMAIN code SET NOT NULL; ALTER DOMAIN code ADD CHECK (VALUE <> '');"
+                + "CREATE TABLE parcels (code code)");
+        String sql = "INSERT INTO parcels SELECT code FROM parcels FOR VERSION AS OF " + version;
+        local.expectError(sql + " WHERE code IS NULL", "23502");
+        local.expectError(sql + " WHERE code = ''", "23514");
+    }
+
+    @Test
+    void cascadeFromAFunctionInADomainConstraintDropsNoColumn() {
+        local.execute("""
+        CREATE FUNCTION is_short(value text) RETURNS bool IMMUTABLE RETURN length(value) < 5;
+        CREATE DOMAIN code AS text CHECK (is_short(VALUE)); CREATE TABLE parcels AS SELECT 1 AS id, 'A'::code""");
+        local.expectError("DROP FUNCTION is_short CASCADE", "0A000");
+        assertThat(local.query("SELECT * FROM parcels")).containsExactly("1|A");
+    }
+
+    @Test
     void generatedColumnCannotDependOnTimeZone() {
         String sql = "CREATE TABLE scans (at timestamptz, is_current bool GENERATED ALWAYS AS (at >= %s) STORED)";
         local.expectError(sql.formatted("date '2024-01-01'"), "42P17");

@@ -82,6 +82,20 @@ final class AlterBinder {
         return rewrite == null ? change : new Command.RewriteTable(change, rewrite);
     }
 
+    /** Returns the changes that drop {@code columnNames} of {@code table}, and their dependents, for the CASCADE of another statement. */
+    Command.ChangeSchema dropCascadedColumns(TableDefinition table, List<String> columnNames) {
+        TableBuilder builder = new TableBuilder(context, table);
+        for (String name : columnNames) {
+            notices.add("drop cascades to column " + name + " of " + DropBinder.describeRelation(table));
+            // A generated column is dropped with a column that it reads.
+            if (builder.findColumn(name).isPresent()) {
+                dropColumn(table, builder, new SchemaSyntax.DropColumn(name, false, true));
+            }
+        }
+        changes.add(new SchemaChange.AlterRelation(builder.build()));
+        return new Command.ChangeSchema("ALTER TABLE", changes, notices);
+    }
+
     private static ViewDefinition setViewOptions(ViewDefinition view, Map<ViewDefinition.Option, Boolean> values) {
         return view.withOptions(
                 Sets.filter(Sets.union(view.options(), values.keySet()), option -> values.getOrDefault(option, true)));

@@ -132,9 +132,15 @@ final class Checks {
     }
 
     /** Returns an expression that is true unless {@code row} violates a constraint of {@code table}, which is error 23514. */
-    static Expression createTest(BindContext context, TableDefinition table, List<Expression> row) {
+    static Expression createTest(
+            BindContext context, TableDefinition table, List<Expression> row, DomainTests domainTests) {
         return createTest(
-                context, table, row, index -> new Expression.IsNull(row.get(index)), _ -> Expressions.TRUE, List.of());
+                context,
+                table,
+                row,
+                index -> new Expression.IsNull(row.get(index)),
+                index -> domainTests.createCondition(index, row.get(index)),
+                List.of());
     }
 
     /** The same without {@code skippedChecks}, and with {@code nullTests} for whether the value at a column index is NULL, and {@code domainConditions} for whether its domain applies. */

@@ -20,10 +20,15 @@ final class DerivedDomains {
     private static final Set<String> COMMON_TYPE_FUNCTIONS = Set.of("coalesce", "greatest", "least");
 
     private final IdentityHashMap<ExpressionSyntax, Long> domainIds = new IdentityHashMap<>(0);
+    private final IdentityHashMap<QuerySyntax, BoundQuery> rowQueries = new IdentityHashMap<>(0);
     private List<Long> returningIds = List.of();
 
     /** Returns the domain of {@code syntax}, which must have been bound. */
     long getDomainId(ExpressionSyntax syntax) {
+        if (syntax instanceof ExpressionSyntax.SubqueryColumn column) {
+            BoundQuery query = rowQueries.get(column.query());
+            return query == null ? 0 : query.getDomainId(column.columnIndex());
+        }
         return syntax instanceof ExpressionSyntax.NamedArgument named
                 ? getDomainId(named.value())
                 : domainIds.getOrDefault(syntax, 0L);
@@ -35,6 +40,11 @@ final class DerivedDomains {
         } else if (!domainIds.isEmpty()) {
             domainIds.remove(syntax);
         }
+    }
+
+    /** Records the subquery of a SET clause with several columns. */
+    void recordRowQuery(QuerySyntax syntax, BoundQuery query) {
+        rowQueries.put(syntax, query);
     }
 
     void recordCase(ExpressionSyntax.Conditional syntax) {

@@ -113,6 +113,16 @@ final class DropBinder {
                 "DROP " + drop.kind(),
                 drop.kind() == ObjectKind.SCHEMA ? dropSchemas(drop) : dropRelations(drop),
                 notices);
+        if (drop.kind() == ObjectKind.SCHEMA && drop.cascade()) {
+            List<SchemaChange> changes = ddl.changes();
+            ddl = new TypeCascades(context)
+                    .dropDependentColumns(
+                            ddl,
+                            catalog.getRelations().stream()
+                                    .filter(relation -> relation instanceof TypeDefinition
+                                            && changes.contains(new SchemaChange.DropSchema(relation.schemaName())))
+                                    .toList());
+        }
         ddl = ForeignKeyChanges.completeChanges(context, ddl, drop.cascade());
         return drop.cascade() ? new PolicyBinder(context).dropDependentPolicies(ddl) : ddl;
     }

@@ -559,6 +559,7 @@ final class ExpressionBinder {
             if (query.outputs().size() != column.columnCount()) {
                 throw new WharfException(SqlState.SYNTAX_ERROR, "number of columns does not match number of values");
             }
+            context.getDomains().recordRowQuery(column.query(), query);
             if (!RowSubqueries.mayMixRows(query)) {
                 return RowSubqueries.createSubquery(
                         context,

@@ -37,6 +37,7 @@ final class InsertBinder {
     private final WriteTarget target;
     private final TableDefinition table;
     private final Scope outer;
+    private DomainTests proposedRowTests = DomainTests.ALL;
 
     InsertBinder(BindContext context, WriteTarget target, Scope outer) {
         this.context = context;
@@ -99,6 +100,7 @@ final class InsertBinder {
     private Operation bindOperation(
             WriteSyntax.Insert insert, BoundQuery rows, List<QuerySyntax.SelectItem> returning) {
         target.setNewRowTest(row -> testNewRow(Privilege.INSERT, row));
+        target.setDomainTests(proposedRowTests);
         WriteSyntax.OnConflict onConflict = insert.onConflict();
         List<IndexDefinition> arbiters =
                 onConflict == null ? List.of() : new ConflictTargets(context, target).resolveArbiters(onConflict);
@@ -158,8 +160,10 @@ final class InsertBinder {
     }
 
     private BoundQuery assignRows(WriteSyntax.Insert insert, BoundQuery query) {
-        target.resolveInsertColumns(insert.columnNames(), query.outputs().size())
-                .forEach(index -> target.checkAssignable(index, insert.overridesIdentity()));
+        List<Integer> indexes = target.resolveInsertColumns(
+                insert.columnNames(), query.outputs().size());
+        indexes.forEach(index -> target.checkAssignable(index, insert.overridesIdentity()));
+        proposedRowTests = target.selectInsertTests(indexes, query.domainIds());
         return completeRows(insert.columnNames(), query);
     }
 
@@ -172,6 +176,12 @@ final class InsertBinder {
             QueryBinder.checkRowLength(context, row, indexes.size());
             rows.add(target.bindValues(indexes, row, insert.overridesIdentity(), binder));
         }
+        proposedRowTests = target.selectInsertTests(
+                indexes,
+                IntStream.range(0, indexes.size())
+                        .mapToObj(position -> context.getDomains()
+                                .findCommonId(syntaxRows.stream().map(row -> row.get(position))))
+                        .toList());
         if (rows.size() == 1) {
             List<Expression> row = target.completeRow(indexes, rows.getFirst()::get);
             return BoundQuery.of(
@@ -279,7 +289,7 @@ final class InsertBinder {
                         List.of(new Expression.When(isNew, Expressions.TRUE)), testNewRow(Privilege.UPDATE, row))
                 : Expressions.TRUE);
         // PostgreSQL checks a proposed row even if it conflicts. The test is true unless it raises an error.
-        Expression failsCheck = new Expression.Not(Checks.createTest(context, table, proposedRow));
+        Expression failsCheck = new Expression.Not(Checks.createTest(context, table, proposedRow, proposedRowTests));
         // PostgreSQL checks NOT NULL before it looks for a conflict, so a NULL in such a column always reaches the
         // writer.
         Map<Integer, Expression> violations = new LinkedHashMap<>();
@@ -324,6 +334,10 @@ final class InsertBinder {
                     keys,
                     true);
         }
+        DomainTests updatedRowTests = target.selectUpdateTests(onConflict.assignments());
+        target.setDomainTests((index, value) -> WriteTarget.selectValue(
+                List.of(new Expression.When(isNew, proposedRowTests.createCondition(index, value))),
+                updatedRowTests.createCondition(index, value)));
         List<Expression> updatedRow = conflicts.updatedRow();
         boolean keepsKey = isByPrimaryKey && KeyAnalysis.keepsPrimaryKey(table, oldRow, updatedRow, keys);
         Plan rows = join;

@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 /** Binds MERGE as a join of the source to the target, over which CASE expressions pick each row's action. */
 final class MergeBinder {
     /** One WHEN clause other than DO NOTHING. {@code condition} holds for exactly the rows that it handles. */
-    private record Action(Expression condition, String name, List<Expression> row) {}
+    private record Action(Expression condition, String name, List<Expression> row, DomainTests domainTests) {}
 
     private final BindContext context;
     private final WriteTarget target;
@@ -72,6 +72,8 @@ final class MergeBinder {
                 .mapToObj(index -> bindAction(merge.clauses().get(index), conditions.get(index)))
                 .toList();
         rows = applyPolicies(rows, actions, !returning.isEmpty());
+        target.setDomainTests((index, value) -> selectByAction(
+                actions, action -> action.domainTests().createCondition(index, value), Expressions.FALSE));
         List<List<Expression>> insertedRows = listRows(actions, "INSERT");
         WriteKeys keys = KeyAnalysis.findMergeKeys(source.plan(), scan, condition, insertedRows);
         boolean joinsOnKey =
@@ -276,23 +278,27 @@ final class MergeBinder {
             return new Action(
                     condition,
                     "UPDATE",
-                    target.bindUpdatedRow(update.assignments(), oldRow, createBinder(clause.matchKind(), "UPDATE")));
+                    target.bindUpdatedRow(update.assignments(), oldRow, createBinder(clause.matchKind(), "UPDATE")),
+                    target.selectUpdateTests(update.assignments()));
         }
         if (clause.action() instanceof WriteSyntax.Insert insert) {
             List<ExpressionSyntax> values =
                     insert.source() != null && insert.source().body() instanceof QuerySyntax.ValuesList list
                             ? list.rows().getFirst()
                             : List.of();
+            List<Integer> indexes = target.resolveInsertColumns(insert.columnNames(), values.size());
             return new Action(
                     condition,
                     "INSERT",
                     target.bindRow(
-                            target.resolveInsertColumns(insert.columnNames(), values.size()),
-                            values,
-                            insert.overridesIdentity(),
-                            createBinder(clause.matchKind(), "VALUES")));
+                            indexes, values, insert.overridesIdentity(), createBinder(clause.matchKind(), "VALUES")),
+                    target.selectInsertTests(
+                            indexes,
+                            values.stream()
+                                    .map(context.getDomains()::getDomainId)
+                                    .toList()));
         }
-        return new Action(condition, "DELETE", oldRow);
+        return new Action(condition, "DELETE", oldRow, DomainTests.NONE);
     }
 
     /** If {@code hasOtherRows}, some rows belong to none of {@code actions}, and must not evaluate a value that can fail. */

@@ -12,6 +12,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableVariant;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.sql.ast.ObjectSyntax;
@@ -24,6 +25,7 @@ import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -442,16 +444,6 @@ final class ObjectBinder {
                 .forEach(name -> findObject(name)
                         .ifPresentOrElse(named::add, () -> skipOrThrow(drop.ifExists(), createMissingError(name))));
         List<RelationDefinition> closure = DropBinder.addDependentViews(catalog, List.copyOf(named));
-        if (drop.cascade()
-                && catalog.getRelations().stream()
-                        .anyMatch(table -> table instanceof TableDefinition
-                                && !closure.contains(table)
-                                && closure.stream()
-                                        .anyMatch(object ->
-                                                ObjectReferences.listIds(table).contains(object.id())))) {
-            throw WharfException.createUnsupported("CASCADE from a type or function to a column, constraint or index")
-                    .withHint("Drop that first.");
-        }
         List<SchemaChange> changes = new ArrayList<>(DropBinder.dropDependents(
                 context,
                 named.stream().map(DropBinder::describeRelation).collect(Collectors.joining(", ")),
@@ -461,6 +453,36 @@ final class ObjectBinder {
         named.forEach(object -> changes.add(new SchemaChange.DropRelation(object.id())));
         Command.ChangeSchema ddl =
                 new Command.ChangeSchema("DROP " + drop.objects().getFirst().kind(), changes, notices);
-        return drop.cascade() ? new PolicyBinder(context).dropDependentPolicies(ddl) : ddl;
+        if (!drop.cascade()) {
+            return ddl;
+        }
+        ddl = ForeignKeyChanges.completeChanges(
+                context, new TypeCascades(context).dropDependentColumns(ddl, named), true);
+        rejectDependentTables(ddl);
+        return new PolicyBinder(context).dropDependentPolicies(ddl);
+    }
+
+    /** Throws 0A000 if a table would still use an object that {@code ddl} drops. */
+    private void rejectDependentTables(Command.ChangeSchema ddl) {
+        Set<Long> droppedIds = new HashSet<>();
+        Map<Long, RelationDefinition> alteredRelations = new HashMap<>();
+        for (SchemaChange change : ddl.changes()) {
+            if (change instanceof SchemaChange.DropRelation(long id)) {
+                droppedIds.add(id);
+            } else if (change instanceof SchemaChange.AlterRelation(RelationDefinition relation)) {
+                alteredRelations.put(relation.id(), relation);
+            }
+        }
+        // A partition gets the columns of its altered table later.
+        if (catalog.getRelations().stream()
+                .filter(relation -> relation instanceof TableDefinition table
+                        && !droppedIds.contains(table.id())
+                        && !(table.variant() instanceof TableVariant.Partition partition
+                                && alteredRelations.containsKey(partition.parentId())))
+                .flatMap(table -> ObjectReferences.listIds(alteredRelations.getOrDefault(table.id(), table)).stream())
+                .anyMatch(droppedIds::contains)) {
+            throw WharfException.createUnsupported("CASCADE from a type or function to an expression of a table")
+                    .withHint("Drop the default, generated column, constraint or index first.");
+        }
     }
 }

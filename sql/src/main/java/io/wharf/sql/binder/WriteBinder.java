@@ -173,6 +173,7 @@ final class WriteBinder {
                 condition);
         List<Expression> newRow = target.bindUpdatedRow(
                 update.assignments(), oldRow, new ExpressionBinder(context, scope, Clause.of("UPDATE")));
+        target.setDomainTests(target.selectUpdateTests(update.assignments()));
         if (update.where() != null
                 || IntStream.range(0, oldRow.size())
                         .anyMatch(index -> !newRow.get(index).equals(oldRow.get(index))

@@ -68,6 +68,7 @@ final class WriteTarget {
     private boolean keepsUniqueKeys;
     private List<CheckConstraint> skippedChecks = List.of();
     private IntPredicate skipsDomainCheck = _ -> false;
+    private @Nullable DomainTests domainTests;
 
     private final List<Expression> namedValues = new ArrayList<>();
     private TablePolicies policies;
@@ -111,6 +112,44 @@ final class WriteTarget {
     WriteTarget skipDomainChecks(IntPredicate hasDomainValues) {
         skipsDomainCheck = hasDomainValues;
         return this;
+    }
+
+    /** Without this call, each inserted or changed value is tested. A generated value always is. */
+    void setDomainTests(DomainTests tests) {
+        domainTests = tests;
+    }
+
+    /** Returns the tests of an inserted row whose values for the columns {@code indexes} have the {@link DerivedDomains} {@code domainIds}. */
+    DomainTests selectInsertTests(List<Integer> indexes, List<Long> domainIds) {
+        return selectDomainTests(indexes, domainIds, Expressions.TRUE);
+    }
+
+    /** Returns the tests of a row that is updated by {@code assignments}, which must have been bound. */
+    DomainTests selectUpdateTests(List<WriteSyntax.SetClause> assignments) {
+        return selectDomainTests(
+                assignments.stream()
+                        .map(assignment -> resolveColumn(assignment.column()))
+                        .toList(),
+                assignments.stream()
+                        .map(assignment -> context.getDomains().getDomainId(assignment.value()))
+                        .toList(),
+                Expressions.FALSE);
+    }
+
+    /** As in PostgreSQL, a NULL that has the column's domain as its type is not tested. One of a past version may precede the domain's constraints. */
+    private DomainTests selectDomainTests(List<Integer> indexes, List<Long> domainIds, Expression testsOtherColumns) {
+        return (columnIndex, value) -> {
+            int position = indexes.indexOf(columnIndex);
+            if (position < 0) {
+                return testsOtherColumns;
+            }
+            return position < domainIds.size()
+                            && domainIds.get(position)
+                                    == table.columns().get(columnIndex).domainId()
+                            && context.getPastTables().listTables().isEmpty()
+                    ? new Expression.Not(new Expression.IsNull(context.repeatExpression(value)))
+                    : Expressions.TRUE;
+        };
     }
 
     TablePolicies getPolicies() {
@@ -399,13 +438,15 @@ final class WriteTarget {
     }
 
     /** Returns the condition under which the value at {@code index} is tested against its domain. A stored one may be the NULL of an outer join. */
-    private Expression testNewDomainValue(RowChange change, int index) {
+    private Expression testNewDomainValue(RowChange change, int index, Expression value) {
         if (skipsDomainCheck.test(index)) {
             return Expressions.FALSE;
+        } else if (table.columns().get(index).generation() != null) {
+            return Expressions.TRUE;
+        } else if (domainTests != null) {
+            return domainTests.createCondition(index, value);
         }
-        return change.deletedAddress() instanceof Expression.Constant
-                        || table.columns().get(index).generation() != null
-                        || assignsColumn(change, index)
+        return change.deletedAddress() instanceof Expression.Constant || assignsColumn(change, index)
                 ? Expressions.TRUE
                 : new Expression.IsNull(change.deletedAddress());
     }
@@ -468,7 +509,7 @@ final class WriteTarget {
                                 table,
                                 row,
                                 nullTests,
-                                index -> testNewDomainValue(change, index),
+                                index -> testNewDomainValue(change, index, row.get(index)),
                                 skippedChecks))),
                 Expressions.FALSE);
         for (Expression zoneTest : IndexZones.listRowTests(context, table, row)) {
