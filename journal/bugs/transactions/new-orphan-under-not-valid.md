@@ -12,8 +12,11 @@ A deferred check saw only the snapshots around the transaction, so one statement
 children before their parents would exceed the heap. Instead, `KeptOrphans` counts by key the uncommitted versions of old orphans, and the check accepts no more than those. The counts
 are part of the workspace, so savepoints and reruns restore them. This also exempts the rows that a transaction stores before it adds the constraint, which were refused.
 
+A model-run tester of this fix found that any kept orphan made each catch-up run the statement again whole, so that a bulk `UPDATE` got 40001 beside updates of other rows. A recomputation now keeps the counts
+if no row that differs is an orphan.
+
 **Limit.** Uncommitted rows have no stable ids. In a table without a primary key, if one statement updates an old and a new orphan with one key and a later one removes only the new one, the commit is refused.
 
-**Cost.** In a transaction, a write that replaces rows under a deferrable `NOT VALID` key searches their parents once more, and a catch-up that involves old orphans runs it again whole. An `UPDATE`, `MERGE` or upsert of such a table reads the old keys, and is not distributed.
+**Cost.** In a transaction, a write that replaces rows under a deferrable `NOT VALID` key searches their parents once more, and a catch-up whose changed rows include an orphan runs it again whole. An `UPDATE`, `MERGE` or upsert of such a table reads the old keys, and is not distributed.
 
-**Test.** `ConstraintConflictTest.notValidKeyAcceptsOnlyTheOldOrphans` and `deferredNotValidKeyAcceptsOnlyTheOldOrphans`.
+**Test.** `ConstraintConflictTest.notValidKeyAcceptsOnlyTheOldOrphans` and `deferredNotValidKeyAcceptsOnlyTheOldOrphans`, and its `catchUpBesideAnOldOrphan` tests.

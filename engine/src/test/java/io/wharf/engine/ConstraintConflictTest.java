@@ -121,6 +121,37 @@ class ConstraintConflictTest extends EngineTestBase {
         assertThat(remote.query("SELECT note FROM stops WHERE id IN (1, 3)")).containsExactly("6", "6");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 3", "true, 3", "false, 0"})
+    void catchUpBesideAnOldOrphanComputesOnlyTheChangedKeys(boolean updatesOrphanFirst, int changedId) {
+        createStopsWithOrphan("PRIMARY KEY");
+        local.execute("INSERT INTO stops SELECT n, 1, 0 FROM generate_series(3, 30000) n; CREATE SEQUENCE numbers");
+        remote.execute("BEGIN");
+        if (updatesOrphanFirst) {
+            remote.execute("UPDATE stops SET note = 0 WHERE id < 3 OR id > 10");
+        }
+        Supplier<TestSession.Result> _ = remote.executeWithheld(
+                "UPDATE stops SET note = nextval('numbers') WHERE account_id IN (SELECT id FROM accounts WHERE balance > 0 UNION SELECT 99)");
+        local.execute(
+                "UPDATE stops SET note = 5 WHERE id = " + changedId + "; UPDATE accounts SET balance = 1 WHERE id = 2");
+        remote.execute("COMMIT");
+        // A complete second run would store numbers above 30000 in all rows.
+        assertThat(remote.queryValue("SELECT count(*) FROM stops WHERE id <> 3 AND note BETWEEN 1 AND 30000"))
+                .isEqualTo("29999");
+    }
+
+    @Test
+    void statementAfterARecomputationKeepsAnOldOrphan() {
+        createStopsWithOrphan("PRIMARY KEY");
+        local.execute("INSERT INTO stops SELECT n, 1, 0 FROM generate_series(3, 30000) n");
+        remote.execute("BEGIN; UPDATE stops SET note = coalesce(note, 0) + 1");
+        remote.execute("UPDATE stops SET note = note + 1 WHERE id = 1");
+        local.execute("UPDATE stops SET note = 5 WHERE id = 3");
+        remote.execute("COMMIT");
+        assertThat(remote.query("SELECT note FROM stops WHERE id IN (1, 3) ORDER BY id"))
+                .containsExactly("2", "6");
+    }
+
     private void createStopsWithOrphan(String key) {
         local.execute(
                 "CREATE TABLE stops (id int " + key

@@ -192,11 +192,14 @@ public final class LoggedWrite implements LoggedStatement {
         }
         SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapshot());
         KeyRecomputation.Result result;
+        Workspace after;
         try {
             current.advanceTo(before.getSnapshot());
             result = recomputeKeys(write, run, current, before);
-            statement.checkRecomputation(write, Objects.requireNonNullElse(lastRecomputed, run.after), result);
-            lastRecomputed = result.workspace();
+            Workspace previous = Objects.requireNonNullElse(lastRecomputed, run.after);
+            after = statement.restoreKeptOrphans(write, run.before, previous, result.workspace());
+            statement.checkRecomputation(write, previous, result);
+            lastRecomputed = after;
         } catch (RerunRequiredException e) {
             return rerunStatement(
                     before,
@@ -215,7 +218,7 @@ public final class LoggedWrite implements LoggedStatement {
                     before, () -> null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
         }
         statement.adjustOutcome(write, result);
-        return result.workspace();
+        return after;
     }
 
     /** Returns whether two bindings of a COPY differ only in what is enforced when its rows are written, such as keys. */

@@ -357,9 +357,6 @@ public final class WriteStatement {
     void checkRecomputation(Write write, Workspace previous, KeyRecomputation.Result result) {
         ReferenceChecker checker = new ReferenceChecker(executor, scope);
         for (TableReference reference : result.workspace().listChangedReferences(previous)) {
-            if (sharesTransaction && mayChangeKeptOrphans(write, reference, previous, result.workspace())) {
-                throw new RerunRequiredException("changes rows that violate a NOT VALID foreign key");
-            }
             // No action is deferred, and a new child of a deleted key needs one.
             boolean mayNeedAction = reference.parent().id() == write.table().id()
                     && reference.key().onDelete() != ForeignKey.Action.NO_ACTION
@@ -376,21 +373,32 @@ public final class WriteStatement {
         }
     }
 
-    /** A recomputation does not update the {@link KeptOrphans}. */
-    private static boolean mayChangeKeptOrphans(
-            Write write, TableReference reference, Workspace previous, Workspace recomputed) {
-        if (!KeptOrphans.appliesTo(reference)
-                || reference.child().id() != write.table().id()
-                || (write.kind() == Write.Kind.INSERT
-                        && write.repeatPolicy() != Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION)) {
-            return false;
+    /**
+     * Returns {@code recomputed}, which has the {@link KeptOrphans} of the earlier statements, with those of {@code previous}, the last result
+     * of {@code write}. Throws if they may be outdated, which only a complete run can correct. The last such run began with {@code runStart}.
+     */
+    Workspace restoreKeptOrphans(Write write, Workspace runStart, Workspace previous, Workspace recomputed) {
+        long tableId = write.table().id();
+        boolean onlyAddsRows = lastSchemaChange == null
+                && write.kind() == Write.Kind.INSERT
+                && write.repeatPolicy() != Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION;
+        if (!sharesTransaction || onlyAddsRows || !recomputed.changesTable(tableId)) {
+            return recomputed;
         }
-        ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(recomputed.getSnapshot(), reference);
-        ReferenceSnapshot earlier = current.findEarlierSnapshot(previous.getSnapshot());
-        return !previous.getKeptOrphans(reference).isEmpty()
-                || !recomputed.getKeptOrphans(reference).isEmpty()
-                || earlier == null
-                || current.differsInOrphans(earlier);
+        Workspace result = recomputed;
+        for (TableReference reference : recomputed.getSnapshot().getCatalog().listReferences(tableId)) {
+            if (reference.child().id() == tableId && KeptOrphans.appliesTo(reference)) {
+                ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(recomputed.getSnapshot(), reference);
+                ReferenceSnapshot earlier = current.findEarlierSnapshot(previous.getSnapshot());
+                if (earlier == null
+                        || !recomputed.getKeptOrphans(reference).hasSameRows(runStart.getKeptOrphans(reference))
+                        || current.differsInOrphans(earlier)) {
+                    throw new RerunRequiredException("changes rows that violate a NOT VALID foreign key");
+                }
+                result = result.withKeptOrphans(reference, previous.getKeptOrphans(reference));
+            }
+        }
+        return result;
     }
 
     private Workspace runCommand(Workspace workspace, @Nullable RowBatch changes, @Nullable ChangedKeys changedKeys) {

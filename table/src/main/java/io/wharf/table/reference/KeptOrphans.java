@@ -51,7 +51,12 @@ public final class KeptOrphans {
                 && reference.key().deferral() != ForeignKey.Deferral.NOT_DEFERRABLE;
     }
 
-    public boolean isEmpty() {
+    /** Returns whether {@code other} exempts the same rows. */
+    public boolean hasSameRows(KeptOrphans other) {
+        return groupsByKey.equals(other.groupsByKey);
+    }
+
+    private boolean isEmpty() {
         return groupsByKey.isEmpty();
     }
 

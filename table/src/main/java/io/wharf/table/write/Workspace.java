@@ -472,6 +472,14 @@ public final class Workspace {
         return getStagedTable(reference.child().id()).stepKeys().getKeptOrphans(reference.key());
     }
 
+    /** The workspace must change the child of {@code reference}. */
+    public Workspace withKeptOrphans(TableReference reference, KeptOrphans orphans) {
+        StagedTable staged = getStagedTable(reference.child().id());
+        return withStagedTable(
+                view.getTableState(reference.child().id()),
+                staged.withStepKeys(staged.stepKeys().withKeptOrphans(reference.key(), orphans)));
+    }
+
     /** Updates the {@link KeptOrphans} for the step from {@code before}, which has given {@code assignedKeys} to new or updated rows. */
     public Workspace recordKeptOrphans(Workspace before, Function<TableReference, List<RowBatch>> assignedKeys) {
         Workspace result = this;
@@ -481,10 +489,7 @@ public final class Workspace {
                 ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(view, reference);
                 KeptOrphans orphans = before.getKeptOrphans(reference)
                         .applyStep(current.findEarlierSnapshot(before.view), current, assignedKeys.apply(reference));
-                StagedTable staged = result.getStagedTable(childId);
-                result = result.withStagedTable(
-                        current.child(),
-                        staged.withStepKeys(staged.stepKeys().withKeptOrphans(reference.key(), orphans)));
+                result = result.withKeptOrphans(reference, orphans);
             }
         }
         return result;
