@@ -84,6 +84,25 @@ class HiddenValueTest extends AccessTestBase {
     }
 
     @Test
+    void replacedFunctionOfAPolicyAppliesAtOnceOnItsOwnNode() {
+        local.execute("""
+        CREATE FUNCTION get_max_id() RETURNS int STABLE RETURN 2;
+        ALTER TABLE cards ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON cards USING (id <= get_max_id()); GRANT ALL ON cards TO PUBLIC""");
+        for (int round = 0; round < 5; round++) {
+            first.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            // Without pushes, the node learns of its own commit only by reading the log.
+            cluster.setPushesEnabled(false);
+            try {
+                remote.execute("CREATE OR REPLACE FUNCTION get_max_id() RETURNS int STABLE RETURN " + -round);
+                first.expectError("TABLE cards", "40001");
+            } finally {
+                cluster.setPushesEnabled(true);
+            }
+            first.execute("ROLLBACK");
+        }
+    }
+
+    @Test
     void importedSnapshotDoesNotCountALaterMembership() {
         local.execute(expandNames("CREATE ROLE :third"));
         local.execute(expandNames("CREATE VIEW masked AS SELECT number FROM cards; GRANT SELECT ON masked TO :third"));

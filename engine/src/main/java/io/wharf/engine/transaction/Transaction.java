@@ -609,8 +609,10 @@ public final class Transaction {
     private void commitWorkspace(Workspace changes, Rebaser rebaser) {
         deferredChecks.checkAllKeys(changes);
         database.commitWorkspace(changes, rebaser);
-        if (stagedAccessEdit) {
-            // A revocation applies to the other sessions of this node before it is acknowledged.
+        if (stagedAccessEdit
+                || !changes.getSnapshot().getCatalog().equals(changes.getBase().getCatalog())) {
+            // A revocation, or a new definition that a policy or view depends on, applies to the other sessions of this
+            // node before it is acknowledged.
             database.awaitOwnCommits();
         }
     }
