@@ -21,6 +21,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
+import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.general.GeneralExecutor;
@@ -28,6 +29,7 @@ import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.LocalExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.planner.PhysicalPlanner;
+import io.wharf.sql.plan.Plan;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
@@ -38,6 +40,7 @@ import io.wharf.table.write.Changes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,6 +79,9 @@ final class TestCluster implements AutoCloseable {
 
     /** Runs on the calling thread before the node of the second group sends a request to an owner. */
     volatile Runnable beforeRemoteOwnerRequest = () -> {};
+
+    /** Receives each plan that an engine gives its executor. */
+    volatile Consumer<Plan> beforePrepare = _ -> {};
 
     private final ObjectStore store = Reflection.newProxy(ObjectStore.class, new InvocationHandler() {
         private final ObjectStore delegate = new InMemoryObjectStore();
@@ -276,7 +282,16 @@ final class TestCluster implements AutoCloseable {
         Engine engine = new Engine(
                 catalog,
                 commitService,
-                planner,
+                Reflection.newProxy(QueryExecutor.class, (_, method, arguments) -> {
+                    if (method.getName().startsWith("prepare")) {
+                        beforePrepare.accept((Plan) arguments[0]);
+                    }
+                    try {
+                        return method.invoke(planner, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }),
                 splitter,
                 new EngineOptions(nodeId, groupName, fileDirectory, writeLimits, sessionLimits));
         closer.register(engine::close);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.wharf.common.WharfException;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,11 +54,29 @@ class ViewErrorTest extends EngineTestBase {
                 "(3 - id) * 2000000000 > 0",
                 "EXISTS (SELECT FROM generate_series(1, 3) n WHERE n < content::int)",
                 "id + id % 2 = current_setting('app.tenant')::int",
-                "length(content) = nullif(current_setting('app.tenant'), '')::int"
+                "length(content) = nullif(current_setting('app.tenant'), '')::int",
+                "content::jsonb IS NOT NULL",
+                "content::json ->> 'a' IS NULL",
+                "EXISTS (SELECT FROM jsonb_array_elements(CASE id WHEN 1 THEN jsonb '1' ELSE '[1]' END))",
+                "substring(content, 1, length(content) % 6 - 1) <> ''",
+                "'secrets' LIKE content || CASE id WHEN 1 THEN '\\' ELSE '' END OR id = 2",
+                "content LIKE current_setting('app.pattern') OR id = 2",
+                "'a' ~ CASE id WHEN 1 THEN '(' ELSE 'a' END",
+                "make_date(2020, length(content) % 6, 1) > '2020-01-01'",
+                "10.0 ^ CASE id WHEN 1 THEN 1e6 ELSE 1 END > 0",
+                "now() AT TIME ZONE CASE id WHEN 1 THEN content ELSE 'UTC' END IS NOT NULL",
+                "id % 9 = 2 OR pg_has_role(replace(current_setting('app.tenant'), '2', 'admin'), 'member')",
+                "(SELECT a.id FROM accounts a WHERE a.id >= contracts.id) = 2",
+                "id % 9 = (SELECT id FROM accounts WHERE id = 2 OR current_setting('app.tenant') = 'none')",
+                "id IN (SELECT n::int FROM unnest(ARRAY[current_setting('app.tenant')]) n)",
+                "id IN (SELECT n::int FROM jsonb_array_elements_text(('[' || current_setting('app.tenant') || ']')::jsonb) n)",
+                "(SELECT sum(x) FROM (VALUES (1e308::float8, 1), (1e308, 2)) v (x, n) WHERE n >= contracts.id) > 0",
+                "CASE WHEN current_setting('app.pattern') = '' THEN true ELSE id % 9 = current_setting('app.tenant')::int END",
+                "current_setting('app.pattern') <> '' AND id % 9 = current_setting('app.tenant')::int"
             })
     void errorDoesNotDependOnTheReadersCondition(String condition) {
         TestSession reader = createContracts(condition);
-        reader.execute("SET app.tenant = 'none'");
+        reader.execute("SET app.tenant = 'none'; SET app.pattern = 'sec\\'");
         for (String setting : List.of("on", "off")) {
             reader.execute("SET enable_local_executor = " + setting);
             for (String template : List.of(
@@ -75,17 +92,37 @@ class ViewErrorTest extends EngineTestBase {
                                 catchError(reader, template.formatted(1)).getSqlState());
             }
         }
-        assertThat(local.query("SET app.tenant = '2'; SELECT id FROM priced WHERE id = 2"))
-                .containsExactly("2");
+        local.execute("SET app.tenant = '2'; SET app.pattern = '%'");
+        assertThat(local.query("SELECT id FROM priced WHERE id = 2")).containsExactly("2");
     }
 
-    @Test
-    void buildsNoLargeValueFromHiddenRow() {
+    @ParameterizedTest
+    @ValueSource(strings = {"jsonb_array_elements(items)", "generate_series(1, 2, id - 1)"})
+    void errorOfATableFunctionDoesNotDependOnTheReadersCondition(String function) {
+        TestSession reader = createContracts("true");
+        local.execute("""
+                CREATE TABLE lists (id int PRIMARY KEY, items jsonb); INSERT INTO lists VALUES (1, '1'), (2, '[1]');
+                CREATE VIEW listed AS SELECT id FROM lists, %s; GRANT SELECT ON listed TO PUBLIC""".formatted(function));
+        for (String setting : List.of("on", "off")) {
+            reader.execute("SET enable_local_executor = " + setting);
+            reader.expectError("SELECT id FROM listed WHERE id = 1", "22023");
+            reader.expectError("SELECT id FROM listed WHERE id = 3", "22023");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id % 100000 IN (SELECT id FROM signed)", "id % 100000 = 2"})
+    void buildsNoLargeValueFromHiddenRow(String condition) {
         local.execute("CREATE TABLE signed AS SELECT 2 AS id; GRANT SELECT ON signed TO PUBLIC");
-        TestSession reader = createContracts("id % 100000 IN (SELECT id FROM signed)");
+        TestSession reader = createContracts(condition);
         local.execute("INSERT INTO contracts SELECT n, 'secret' FROM generate_series(-4000, 0) n");
         reader.execute("SET enable_local_executor = off; SET statement_timeout = '30s'");
+        reader.execute("CREATE TEMP TABLE large_values AS SELECT repeat('x', 4 << 20) AS filler");
         for (String relation : List.of("priced", "contracts")) {
+            assertThat(reader.query(
+                            "SELECT id FROM %s, large_values WHERE CASE WHEN content = 'secret' THEN content%s END > 'a'"
+                                    .formatted(relation, " || filler".repeat(3))))
+                    .isEmpty();
             assertThat(reader.query("SELECT id FROM %s WHERE CASE WHEN content = 'secret' THEN content%s END > 'a'"
                             .formatted(relation, (" || '" + "x".repeat(1 << 20) + "'").repeat(12))))
                     .isEmpty();

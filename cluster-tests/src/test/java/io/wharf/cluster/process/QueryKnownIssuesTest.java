@@ -187,14 +187,14 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "regular expression")
-    void errorOfAViewsPatternDoesNotDependOnTheReadersCondition() throws SQLException {
+    @KnownIssue(failurePattern = "datetime field overflow")
+    void errorOfAViewsDateAtTheEndOfItsRangeDoesNotDependOnTheReadersCondition() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {
             statement.execute("CREATE ROLE prober");
             statement.execute("""
-                    CREATE TABLE routes (id int PRIMARY KEY, pattern text); INSERT INTO routes VALUES (1, '('), (2, 'a');
-                    CREATE VIEW matched AS SELECT id FROM routes WHERE 'a' ~ pattern; GRANT SELECT ON matched TO prober""");
+                    CREATE TABLE routes (id int PRIMARY KEY, due date); INSERT INTO routes VALUES (1, '300000-01-01'), (2, '2020-01-01');
+                    CREATE VIEW matched AS SELECT id FROM routes WHERE due + interval '1 day' > now(); GRANT SELECT ON matched TO prober""");
             statement.execute("SET ROLE prober");
             try {
                 statement.execute("SELECT id FROM matched WHERE id = 3");

@@ -1,16 +1,12 @@
 package io.wharf.optimizer.placement;
 
 import io.wharf.data.SqlType;
-import io.wharf.data.TypeKind;
 import io.wharf.data.ValueSizes;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.optimizer.rewrite.LiveSymbols;
-import io.wharf.sql.function.FailureMode;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
-import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -19,7 +15,6 @@ import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,17 +32,18 @@ public final class BarrierFences {
         NONE,
         /** Those below which the removal of a row can fail on its values. */
         FALLIBLE_BARRIERS,
+        /** Also those with a join or a subquery, whose hidden rows could meet the large values of another relation. */
+        JOINING_BARRIERS,
+        /** All that may remove rows, since a condition may build a large value. {@link BarrierSearches} still pass the infallible ones. */
+        ALL_BARRIERS_AFTER_SEARCHES,
         /** All that may remove rows. */
         ALL_BARRIERS
     }
 
-    private static final Set<String> ARITHMETIC_NAMES = Set.of("+", "-", "*", "/", "%", "^", "abs");
-
-    private static final Set<TypeKind> OVERFLOWING_KINDS =
-            Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.REAL, TypeKind.DOUBLE);
-
     private final Plan plan;
-    private final boolean hasFallibleBarrier;
+
+    /** The scope that does not depend on the values of constants. */
+    private final Scope minScope;
 
     /** The parts of the barriers' conditions that read no column and can fail, such as the cast of a setting. */
     private final Set<Expression> fallibleConstants = new LinkedHashSet<>();
@@ -63,8 +59,13 @@ public final class BarrierFences {
                 barriers.add(new BarrierAnalysis((Plan.SecurityBarrier) node));
             }
         });
-        barriers.forEach(barrier -> fallibleConstants.addAll(barrier.fallibleConstants));
-        this.hasFallibleBarrier = barriers.stream().anyMatch(barrier -> barrier.failsOnValues);
+        barriers.forEach(barrier -> fallibleConstants.addAll(barrier.getFallibleConstants()));
+        if (valueSizes.combinesRelations() && Plans.containsNode(plan, node -> hidesRows(node) && hasJoin(node))) {
+            this.minScope = Scope.JOINING_BARRIERS;
+        } else {
+            this.minScope =
+                    barriers.stream().anyMatch(BarrierAnalysis::failsOnValues) ? Scope.FALLIBLE_BARRIERS : Scope.NONE;
+        }
     }
 
     /** Returns whether {@code plan} has a barrier that may remove rows. */
@@ -74,7 +75,7 @@ public final class BarrierFences {
 
     /** Returns false if the scope of every execution is {@link Scope#NONE}. */
     public boolean mayNeedFences() {
-        return hasFallibleBarrier
+        return minScope != Scope.NONE
                 || !fallibleConstants.isEmpty()
                 || !valueSizes.getConstants().isEmpty()
                 || valueSizes.mayBeLarge(0);
@@ -103,10 +104,7 @@ public final class BarrierFences {
                 .mapToLong(ValueSizes::estimateSizeBytes)
                 .max()
                 .orElse(0);
-        if (valueSizes.mayBeLarge(maxConstantBytes)) {
-            return Scope.ALL_BARRIERS;
-        }
-        return hasFallibleBarrier ? Scope.FALLIBLE_BARRIERS : Scope.NONE;
+        return valueSizes.mayBeLarge(maxConstantBytes) ? Scope.ALL_BARRIERS_AFTER_SEARCHES : minScope;
     }
 
     public Plan addFences(Scope scope) {
@@ -114,15 +112,39 @@ public final class BarrierFences {
         // The executors recognize the copies of a subquery by their equality.
         Map<Plan, Plan> fencesByInput = new HashMap<>();
         return Plans.rewrite(
-                plan,
-                node -> hidesRows(node)
-                                && (scope == Scope.ALL_BARRIERS
-                                        || new BarrierAnalysis((Plan.SecurityBarrier) node).failsOnValues)
+                scope == Scope.ALL_BARRIERS
+                        ? plan
+                        : BarrierSearches.copySearches(
+                                plan, barrier -> needsFence(barrier, scope) && !failsOnValues(barrier)),
+                node -> needsFence(node, scope)
                         ? Plans.mapInputs(
                                 node,
                                 input -> fencesByInput.computeIfAbsent(
                                         input, _ -> createFence(input, symbols.createSymbol(SqlType.BIGINT))))
                         : node);
+    }
+
+    private static boolean needsFence(Plan node, Scope scope) {
+        return hidesRows(node)
+                && switch (scope) {
+                    case NONE -> false;
+                    case FALLIBLE_BARRIERS -> failsOnValues(node);
+                    case JOINING_BARRIERS -> hasJoin(node) || failsOnValues(node);
+                    case ALL_BARRIERS_AFTER_SEARCHES, ALL_BARRIERS -> true;
+                };
+    }
+
+    private static boolean failsOnValues(Plan barrier) {
+        return new BarrierAnalysis((Plan.SecurityBarrier) barrier).failsOnValues();
+    }
+
+    /** A barrier without a join or a subquery removes its rows before they are joined with another relation. */
+    private static boolean hasJoin(Plan barrier) {
+        return Plans.containsNode(
+                barrier,
+                node -> node instanceof Plan.Join
+                        || node instanceof Plan.SetOperation
+                        || !KeyPath.listSubqueries(node).isEmpty());
     }
 
     /** Returns whether {@code expression} has one value in an execution, and can be evaluated by itself. */
@@ -132,7 +154,7 @@ public final class BarrierFences {
                 && !hasFreeLetValue(expression);
     }
 
-    private static boolean hasFreeLetValue(Expression expression) {
+    static boolean hasFreeLetValue(Expression expression) {
         return expression instanceof Expression.Let let
                 ? hasFreeLetValue(let.value())
                 : expression instanceof Expression.LetValue
@@ -175,92 +197,11 @@ public final class BarrierFences {
                 : Plans.getInputs(node).stream().anyMatch(BarrierFences::joinsTarget);
     }
 
-    private static boolean removesRows(Plan node) {
+    static boolean removesRows(Plan node) {
         return node instanceof Plan.Filter
                 || node instanceof Plan.Join
                 || node instanceof Plan.Limit
                 || node instanceof Plan.DistinctOn
                 || (node instanceof Plan.SetOperation set && set.operator() != Plan.SetOperator.UNION);
-    }
-
-    /** The expressions that one barrier may evaluate on a hidden row, apart from those of nested barriers. */
-    private static final class BarrierAnalysis {
-        private final Set<Symbol> conditionSymbols;
-
-        /** The symbols that a grouping, a window or a sort reads before a row is removed. */
-        private final Set<Symbol> earlySymbols = new HashSet<>();
-
-        private final Set<Expression> fallibleConstants = new LinkedHashSet<>();
-        private boolean failsOnValues;
-
-        BarrierAnalysis(Plan.SecurityBarrier barrier) {
-            conditionSymbols = LiveSymbols.findConditionSymbols(barrier.input());
-            visitNode(barrier.input(), false);
-        }
-
-        private void visitNode(Plan node, boolean mayBeRemoved) {
-            if (node instanceof Plan.SecurityBarrier) {
-                return;
-            } else if (node instanceof Plan.Project project) {
-                for (Plan.Assignment assignment : project.assignments()) {
-                    if (conditionSymbols.contains(assignment.symbol())) {
-                        visitExpression(assignment.expression(), List.of());
-                    } else if (earlySymbols.contains(assignment.symbol())) {
-                        earlySymbols.addAll(Expressions.getReferencedSymbols(assignment.expression()));
-                        failsOnValues |= Fallibility.mayRejectInput(assignment.expression())
-                                && !isConstant(assignment.expression());
-                    }
-                }
-            } else if (mayBeRemoved || removesRows(node)) {
-                Plans.getExpressions(node).forEach(expression -> visitExpression(expression, List.of()));
-                earlySymbols.addAll(Plans.getReferencedSymbols(node));
-            }
-            Plans.getInputs(node).forEach(input -> visitNode(input, mayBeRemoved || removesRows(node)));
-        }
-
-        /** {@code expression} is not evaluated if one of the constants {@code alternatives} is true. */
-        private void visitExpression(Expression expression, List<Expression> alternatives) {
-            if (isConstant(expression)) {
-                if (Fallibility.canFail(expression)) {
-                    fallibleConstants.add(
-                            alternatives.isEmpty()
-                                    ? expression
-                                    : Expressions.createCase(
-                                            new Expression.Or(alternatives),
-                                            new Expression.Constant(expression.type(), null),
-                                            expression));
-                }
-                return;
-            }
-            failsOnValues |= mayFailOnValues(expression);
-            List<Expression> earlier = new ArrayList<>(alternatives);
-            for (Expression operand : Expressions.getOperands(expression)) {
-                visitExpression(operand, List.copyOf(earlier));
-                if (expression instanceof Expression.Or && isConstant(operand)) {
-                    earlier.add(operand);
-                }
-            }
-            Plan subquery = Expressions.getSubquery(expression);
-            if (subquery != null) {
-                visitNode(subquery, true);
-            }
-        }
-    }
-
-    /** Omits the functions that are only presumed fallible, such as {@code pg_has_role} or a regular expression, so that their policies keep their indexes. */
-    private static boolean mayFailOnValues(Expression node) {
-        FailureMode mode = Fallibility.getNodeMode(node);
-        return switch (node) {
-            case Expression.Call call
-            when mode == FailureMode.ON_UNUSUAL_INPUT ->
-                ARITHMETIC_NAMES.contains(call.function().name())
-                        && OVERFLOWING_KINDS.contains(call.type().kind());
-            case Expression.Cast cast
-            when mode == FailureMode.ON_UNUSUAL_INPUT ->
-                OVERFLOWING_KINDS.contains(cast.type().kind()) || cast.type().precision() != SqlType.UNSPECIFIED;
-            case Expression.Cast cast when cast.type().kind() == TypeKind.OID -> false;
-            case Expression.ScalarSubquery _ -> false;
-            default -> mode.canFail();
-        };
     }
 }

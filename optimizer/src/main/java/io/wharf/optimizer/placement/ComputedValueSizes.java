@@ -36,6 +36,8 @@ final class ComputedValueSizes {
     /** The size of the result of these depends on the value of an argument. */
     private static final Set<String> REPEATING_FUNCTION_NAMES = Set.of("repeat", "lpad", "rpad", "array_fill");
 
+    private static final Set<String> PADDING_FUNCTION_NAMES = Set.of("lpad", "rpad");
+
     /** A value is concatenated from {@code operandCount} columns of {@code relations}, and {@code constants}. */
     private record Estimate(long operandCount, Set<Integer> relations, Set<Expression> constants) {
         static final Estimate EMPTY = new Estimate(0, Set.of(), Set.of());
@@ -54,6 +56,7 @@ final class ComputedValueSizes {
     private final Set<Expression> constants = new LinkedHashSet<>();
     private int relationCount;
     private long maxOperandCount;
+    private boolean combinesRelations;
 
     ComputedValueSizes(Plan plan) {
         collectDefinitions(plan, null);
@@ -74,6 +77,11 @@ final class ComputedValueSizes {
     /** {@code maxConstantBytes} is the size of the largest value of {@link #getConstants}. */
     boolean mayBeLarge(long maxConstantBytes) {
         return maxOperandCount > MAX_SMALL_VALUE_BYTES / Math.max(ASSUMED_COLUMN_BYTES, maxConstantBytes);
+    }
+
+    /** Returns whether a value is computed from two relations. The second may be the reader's own, with values of any size. */
+    boolean combinesRelations() {
+        return combinesRelations;
     }
 
     /** All tables of one view count as the relation {@code viewId}. */
@@ -124,9 +132,8 @@ final class ComputedValueSizes {
         Estimate estimate = estimateValue(expression);
         if (!estimate.relations.isEmpty()) {
             constants.addAll(estimate.constants);
-            // The second relation may be the reader's own, with values of any size.
-            maxOperandCount =
-                    Math.max(maxOperandCount, estimate.relations.size() > 1 ? Long.MAX_VALUE : estimate.operandCount);
+            combinesRelations |= estimate.relations.size() > 1;
+            maxOperandCount = Math.max(maxOperandCount, estimate.operandCount);
         }
     }
 
@@ -145,12 +152,13 @@ final class ComputedValueSizes {
                 .reduce(Estimate.EMPTY, Estimate::addEstimate);
         if (expression instanceof Expression.Call call
                 && REPEATING_FUNCTION_NAMES.contains(call.function().name())) {
-            boolean isShort = call.arguments().get(1) instanceof Expression.Constant(var _, Long count)
-                    && count <= ASSUMED_COLUMN_BYTES;
-            return new Estimate(
-                    LongMath.saturatedMultiply(sum.operandCount, isShort ? ASSUMED_COLUMN_BYTES : Long.MAX_VALUE),
-                    sum.relations,
-                    sum.constants);
+            long count = call.arguments().get(1) instanceof Expression.Constant(var _, Long literal)
+                    ? Math.max(1, literal)
+                    : Long.MAX_VALUE;
+            long operandCount = PADDING_FUNCTION_NAMES.contains(call.function().name())
+                    ? LongMath.saturatedAdd(sum.operandCount, count / ASSUMED_COLUMN_BYTES)
+                    : LongMath.saturatedMultiply(sum.operandCount, count);
+            return new Estimate(operandCount, sum.relations, sum.constants);
         }
         return sum;
     }

@@ -72,8 +72,8 @@ final class ArithmeticOperators {
     }
 
     private static void defineBitOperators(Registry registry) {
-        defineInteger(registry, "&", "{0} & {1}", (left, right) -> left & right);
-        defineInteger(registry, "|", "{0} | {1}", (left, right) -> left | right);
+        defineInteger(registry, "&", "{0} & {1}", (left, right) -> left & right).withFailureRule(FailureRule.LEAKPROOF);
+        defineInteger(registry, "|", "{0} | {1}", (left, right) -> left | right).withFailureRule(FailureRule.LEAKPROOF);
         defineInteger(registry, "#", "xor({0}, {1})", (left, right) -> left ^ right);
         registry.define("~(T) -> T for T in int2, int4, int8").withSql("~{0}").withJava(call -> ~call.getLong(0));
         registry.define("<<(int2, int4) -> int2").withJava(call -> (short) (call.getInt(0) << call.getInt(1)));

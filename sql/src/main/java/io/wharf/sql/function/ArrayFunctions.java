@@ -24,9 +24,11 @@ final class ArrayFunctions {
         defineSubscripts(registry, "", 1);
         defineSubscripts(registry, FunctionCatalog.ZERO_BASED_SUFFIX, 0);
         registry.define("cardinality(anyarray) -> int4")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("len({0})")
                 .withJava(call -> call.getList(0).size());
         registry.define("array_length(anyarray, int4) -> int4")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("CASE WHEN {1} = 1 THEN nullif(len({0}), 0) END")
                 .withJava(call -> hasDimension(call) ? call.getList(0).size() : null);
         registry.define("array_ndims(anyarray) -> int4").withJava(call -> hasDimension(call) ? 1 : null);
@@ -83,6 +85,7 @@ final class ArrayFunctions {
     private static void defineSubscripts(Registry registry, String suffix, int lowerBound) {
         int shift = 1 - lowerBound;
         registry.define("array_subscript" + suffix + "(anyarray, int4) -> anyelement")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("CASE WHEN {1} >= %d THEN list_extract({0}, CAST({1} AS BIGINT) + %d) END"
                         .formatted(lowerBound, shift))
                 .withJava(call -> {
@@ -107,6 +110,7 @@ final class ArrayFunctions {
                         ? "[" + lowerBound + ":" + (call.getList(0).size() - shift) + "]"
                         : null);
         registry.define("array_position" + suffix + "(anyarray, anyelement) -> int4")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withNullArguments()
                 .withJava(call -> findPositions(call)
                         .map(position -> position - shift)
@@ -127,6 +131,7 @@ final class ArrayFunctions {
 
     private static void defineContainment(Registry registry, String symbol, BiPredicate<List<?>, List<?>> test) {
         registry.define(symbol + "(anyarray, anyarray) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> test.test(listEqualityKeys(call, 0), listEqualityKeys(call, 1)));
     }
 

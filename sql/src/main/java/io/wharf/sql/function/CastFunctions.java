@@ -28,6 +28,14 @@ public final class CastFunctions {
 
     public static FailureMode getFailureMode(Expression.Cast cast) {
         SqlType source = cast.operand().type();
+        SqlType sourceElement = source.elementType();
+        SqlType targetElement = cast.type().elementType();
+        if (sourceElement != null && targetElement != null) {
+            Expression element = new Expression.Constant(sourceElement, null);
+            if (LosslessCasts.isLossless(new Expression.Cast(targetElement, element, cast.context()))) {
+                return FailureMode.NEVER;
+            }
+        }
         boolean isUnmodified = cast.type().precision() == SqlType.UNSPECIFIED;
         boolean acceptsAllValues = switch (cast.type().kind()) {
             case TEXT, VARCHAR, CHAR -> isUnmodified;

@@ -52,6 +52,7 @@ final class NetworkFunctions {
 
     private static void defineTest(Registry registry, String symbol, BiPredicate<NetworkAddress, NetworkAddress> test) {
         registry.define(symbol + "(inet, inet) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> test.test(getAddress(call), NetworkAddress.decodeAddress(call.getBytes(1))));
     }
 }

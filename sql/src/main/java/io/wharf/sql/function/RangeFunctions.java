@@ -96,11 +96,17 @@ final class RangeFunctions {
                     .encodeRange();
         });
         define.apply("lower(R) -> B")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> findValue(getRange(call, 0).lower()));
         define.apply("upper(R) -> B")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> findValue(getRange(call, 0).upper()));
-        define.apply("@>(R, B) -> bool").withJava(call -> getRange(call, 0).containsValue(call.getLong(1)));
-        define.apply("<@(B, R) -> bool").withJava(call -> getRange(call, 1).containsValue(call.getLong(0)));
+        define.apply("@>(R, B) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
+                .withJava(call -> getRange(call, 0).containsValue(call.getLong(1)));
+        define.apply("<@(B, R) -> bool")
+                .withFailureRule(FailureRule.LEAKPROOF)
+                .withJava(call -> getRange(call, 1).containsValue(call.getLong(0)));
     }
 
     private static @Nullable Long findValue(RangeValue.Bound bound) {
@@ -112,11 +118,14 @@ final class RangeFunctions {
     }
 
     private static void defineTest(Registry registry, String name, Predicate<RangeValue> test) {
-        registry.define(name + "(T) -> bool" + FOR_RANGES).withJava(call -> test.test(getRange(call, 0)));
+        registry.define(name + "(T) -> bool" + FOR_RANGES)
+                .withFailureRule(FailureRule.LEAKPROOF)
+                .withJava(call -> test.test(getRange(call, 0)));
     }
 
     private static void defineComparison(Registry registry, String symbol, BiPredicate<RangeValue, RangeValue> test) {
         registry.define(symbol + "(T, T) -> bool" + FOR_RANGES)
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> test.test(getRange(call, 0), getRange(call, 1)));
     }
 

@@ -29,10 +29,12 @@ final class StringFunctions {
                 .withSql("{0} || {1}")
                 .withJava(call -> call.getText(0) + call.getText(1));
         registry.define("||(anynonarray, text) -> text", "||(text, anynonarray) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withTimeZone()
                 .withSqlRule(site -> hasNativeText(site) ? "CAST({0} AS VARCHAR) || CAST({1} AS VARCHAR)" : null)
                 .withJava(call -> castToText(call, 0) + castToText(call, 1));
         registry.define("concat(any...) -> text")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withTimeZone()
                 .withNullArguments()
                 .withSqlRule(site -> hasNativeText(site) ? "concat({*})" : null)
@@ -105,9 +107,12 @@ final class StringFunctions {
                 .withFailureRule(FailureRule.LEAKPROOF)
                 .withJava(call -> call.formatValue(0).getBytes(StandardCharsets.UTF_8).length);
         registry.define("wharf_trim_bpchar(T) -> bpchar for T in text, bpchar")
+                .withFailureRule(FailureRule.LEAKPROOF)
                 .withSql("rtrim({0}, ' ')")
                 .withJava(call -> CharMatcher.is(' ').trimTrailingFrom(call.getText(0)));
-        registry.define("wharf_keep_bpchar(T) -> bpchar for T in text, bpchar").withJava(call -> call.formatValue(0));
+        registry.define("wharf_keep_bpchar(T) -> bpchar for T in text, bpchar")
+                .withFailureRule(FailureRule.LEAKPROOF)
+                .withJava(call -> call.formatValue(0));
         registry.define("wharf_check_bpchar(T) -> bpchar for T in text, bpchar").withJava(call -> {
             if (call.formatValue(0).endsWith(" ")) {
                 throw WharfException.createUnsupported("this use of the trailing spaces of nullif(varchar, char)")
