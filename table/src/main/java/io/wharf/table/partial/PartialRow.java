@@ -1,5 +1,6 @@
 package io.wharf.table.partial;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ValueSizes;
 import io.wharf.table.DataFile;
@@ -43,11 +44,13 @@ public record PartialRow(
     }
 
     public static long estimateSizeBytes(List<PartialRow> rows) {
-        long sizeBytes = OVERHEAD_BYTES * rows.size();
-        for (PartialRow row : rows) {
-            for (Object value : row.values) {
-                sizeBytes += value instanceof Long ? ValueSizes.BOXED_VALUE_BYTES : ValueSizes.estimateSizeBytes(value);
-            }
+        return rows.stream().mapToLong(row -> row.estimateSizeBytes()).sum();
+    }
+
+    long estimateSizeBytes() {
+        long sizeBytes = OVERHEAD_BYTES;
+        for (Object value : values) {
+            sizeBytes += value instanceof Long ? ValueSizes.BOXED_VALUE_BYTES : ValueSizes.estimateSizeBytes(value);
         }
         return sizeBytes;
     }
@@ -71,6 +74,12 @@ public record PartialRow(
     public PartialRow skipMemoryBase(ColumnSet.Interner interner) {
         PartialRow baseRow = findPartialBase();
         return baseRow == null ? this : mergeWithBase(baseRow, interner);
+    }
+
+    /** Like {@link #skipMemoryBase}, and charges the enclosing {@link AllocationBudget} for values that it copies from a spilled base. */
+    public PartialRow skipMemoryBaseWithinBudget(ColumnSet.Interner interner) {
+        PartialRowList baseRows = base instanceof MemoryChunk chunk ? chunk.findPartialRows() : null;
+        return baseRows == null ? this : mergeWithBase(baseRows.readChargedRow(basePosition), interner);
     }
 
     /** Returns an equal row that has the base of {@code baseRow}, which is its base row. */

@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** The form of partial rows in commits and checkpoints. */
 public final class PartialRowEncoding {
@@ -80,12 +81,31 @@ public final class PartialRowEncoding {
                 .build();
     }
 
-    static List<PartialRow> decodePage(PartialRowsRecord record, TableDefinition table, List<SegmentData> bases) {
-        Decoded decoded = decodeRows(record, table);
-        return decoded.values.createRows((rowIndex, columns, values) -> {
+    /** Returns rows that store only those of their columns that have the id of one of {@code selectedColumns}. */
+    static List<PartialRow> decodePage(
+            PartialRowsRecord record,
+            TableDefinition table,
+            List<SegmentData> bases,
+            List<ColumnDefinition> selectedColumns) {
+        BitSet selectedIds = new BitSet();
+        selectedColumns.forEach(column -> selectedIds.set(column.id()));
+        List<ColumnDefinition> columns = listStoredColumns(record, table);
+        List<Integer> indexes = IntStream.range(0, columns.size() + 2)
+                .filter(index -> index >= columns.size()
+                        || selectedIds.get(columns.get(index).id()))
+                .boxed()
+                .toList();
+        Decoded decoded = splitVectors(
+                columns.stream().filter(column -> selectedIds.get(column.id())).toList(),
+                RowBatchEncoding.decodeColumns(record.getRows(), listEncodedTypes(columns), indexes));
+        return decoded.values.createRows((rowIndex, columnSet, values) -> {
             long address = decoded.bases.getLong(rowIndex);
             return new PartialRow(
-                    bases.get((int) (address >>> Integer.SIZE)), (int) address, columns, values, PartialRow.NO_ROW_ID);
+                    bases.get((int) (address >>> Integer.SIZE)),
+                    (int) address,
+                    columnSet,
+                    values,
+                    PartialRow.NO_ROW_ID);
         });
     }
 
@@ -105,13 +125,24 @@ public final class PartialRowEncoding {
     }
 
     private static Decoded decodeRows(PartialRowsRecord record, TableDefinition table) {
+        List<ColumnDefinition> columns = listStoredColumns(record, table);
+        return splitVectors(columns, RowBatchEncoding.decodeRows(record.getRows(), listEncodedTypes(columns)));
+    }
+
+    private static List<ColumnDefinition> listStoredColumns(PartialRowsRecord record, TableDefinition table) {
         BitSet ids = new BitSet();
         record.getColumnIdsList().forEach(ids::set);
-        List<ColumnDefinition> columns =
-                table.columns().stream().filter(column -> ids.get(column.id())).toList();
+        return table.columns().stream().filter(column -> ids.get(column.id())).toList();
+    }
+
+    /** The values of {@code columns} are followed by the bitmaps and the bases. */
+    private static List<SqlType> listEncodedTypes(List<ColumnDefinition> columns) {
         List<SqlType> types = new ArrayList<>(ColumnLists.listColumnTypes(columns));
         types.addAll(List.of(SqlType.BYTEA, SqlType.BIGINT));
-        RowBatch rows = RowBatchEncoding.decodeRows(record.getRows(), types);
+        return types;
+    }
+
+    private static Decoded splitVectors(List<ColumnDefinition> columns, RowBatch rows) {
         return new Decoded(
                 new ValueBatch(
                         columns, new RowBatch(rows.columns().subList(0, columns.size()), rows.rowCount()), (BytesVector)

@@ -2,6 +2,7 @@ package io.wharf.table.partial;
 
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -161,9 +162,7 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
 
     /** Returns the heap of the rows, without those that were read back from the disk. */
     public long estimateHeapBytes() {
-        return spilledRows == null
-                ? sizeBytes
-                : SpilledPartialRows.HEAP_BYTES_PER_PAGE * Math.ceilDiv(rowCount, SpilledPartialRows.PAGE_ROW_COUNT);
+        return spilledRows == null ? sizeBytes : spilledRows.estimateHeapBytes();
     }
 
     @Override
@@ -181,8 +180,30 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         return sizeBytes;
     }
 
+    /** Like {@link #get}, for a caller that retains the row. The copy of a spilled row is charged to the enclosing {@link AllocationBudget}. */
+    PartialRow readChargedRow(int position) {
+        PartialRow row = get(position);
+        if (spilledRows != null) {
+            AllocationBudget.chargeBytes(row.estimateSizeBytes(), 1);
+        }
+        return row;
+    }
+
+    /** Spilled rows are copied with all their values, so callers read them in the slices of a {@link SliceSizer}. */
     public List<PartialRow> selectRows(IntStream positions) {
-        return positions.mapToObj(this::get).toList();
+        return positions.mapToObj(this::readChargedRow).toList();
+    }
+
+    /** Returns the rows at {@code positions}, in any order, without copies of spilled values. */
+    StoredValues selectValues(int[] positions) {
+        return spilledRows == null
+                ? new StoredValues.InMemory(selectRows(IntStream.of(positions)))
+                : new SpilledValues(spilledRows, positions);
+    }
+
+    /** Reads {@code columns} at {@code positions}, with the inherited values. */
+    RowBatch resolveRows(List<ColumnDefinition> columns, int[] positions) {
+        return new RowResolver(selectValues(positions), columns).readColumns(columns);
     }
 
     public boolean inheritsColumn(ColumnDefinition column) {
@@ -302,7 +323,7 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         return SliceSizer.readAllRows(
                 columns,
                 positions.length,
-                (start, end) -> RowResolver.readRows(selectRows(Arrays.stream(positions, start, end)), columns));
+                (start, end) -> resolveRows(columns, Arrays.copyOfRange(positions, start, end)));
     }
 
     /** Returns the cost of gathering {@code column} at {@code positions}, in reads of base rows. */

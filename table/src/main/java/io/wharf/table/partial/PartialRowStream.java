@@ -23,7 +23,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -247,8 +246,7 @@ public final class PartialRowStream implements RowStream {
 
     private StoredValues selectValues(Slice slice, int[] positions) {
         return slice.segment instanceof MemoryChunk chunk
-                ? new StoredValues.InMemory(
-                        Objects.requireNonNull(chunk.findPartialRows()).selectRows(IntStream.of(positions)))
+                ? Objects.requireNonNull(chunk.findPartialRows()).selectValues(positions)
                 : new PartialFile((StoredFile) slice.segment).selectRows(columns, positions);
     }
 

@@ -3,6 +3,7 @@ package io.wharf.table.partial;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.state.StoredFile;
@@ -135,7 +136,7 @@ final class ResolvedColumns {
         var _ = SliceSizer.acceptsAllSlices(
                 rows.size() - start,
                 rows.size() - start,
-                (first, end) -> RowResolver.readRows(rows.subList(start + first, start + end), columns),
+                (first, end) -> rows.resolveRows(columns, Indexes.createRange(start + first, start + end)),
                 suffix -> tryAppendValues(entries, rows, suffix, maxColumnBytes));
     }
 

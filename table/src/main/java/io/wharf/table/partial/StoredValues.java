@@ -6,6 +6,7 @@ import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.SegmentData;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -55,20 +56,26 @@ interface StoredValues {
 
         @Override
         public RowBatch readValues(List<ColumnDefinition> columns) {
+            return buildValues(rows.iterator(), rows.size(), columns);
+        }
+
+        /** Like {@link #readValues}, for the {@code rowCount} elements of {@code rows}. */
+        static RowBatch buildValues(Iterator<PartialRow> rows, int rowCount, List<ColumnDefinition> columns) {
             VectorBuilder[] builders = new VectorBuilder[columns.size()];
             Arrays.setAll(
-                    builders, index -> new VectorBuilder(columns.get(index).type(), rows.size()));
+                    builders, index -> new VectorBuilder(columns.get(index).type(), rowCount));
             Map<ColumnSet, int[]> ranksBySet = new HashMap<>();
             Function<ColumnSet, int[]> findRanks = set -> {
                 int[] ranks = new int[columns.size()];
                 Arrays.setAll(ranks, index -> set.findRank(columns.get(index).id()));
                 return ranks;
             };
-            for (PartialRow row : rows) {
+            while (rows.hasNext()) {
+                PartialRow row = rows.next();
                 appendRow(row, ranksBySet.computeIfAbsent(row.columns(), findRanks), builders);
             }
             return new RowBatch(
-                    Arrays.stream(builders).map(VectorBuilder::build).toList(), rows.size());
+                    Arrays.stream(builders).map(VectorBuilder::build).toList(), rowCount);
         }
 
         private static void appendRow(PartialRow row, int[] ranks, VectorBuilder[] builders) {

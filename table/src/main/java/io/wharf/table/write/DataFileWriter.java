@@ -183,21 +183,29 @@ final class DataFileWriter implements AutoCloseable {
 
     /** Makes the buffered rows independent of tail chunks. */
     void releaseMemoryBases() {
-        appendPartialRows(takeRowsWithFileBases());
+        drainRowsWithFileBases(this::appendPartialRows);
     }
 
-    /** Completes the buffered partial rows that inherit from complete rows in memory, and removes and returns the others. */
-    private List<PartialRow> takeRowsWithFileBases() {
+    /** Removes the buffered partial rows. Completes those that inherit from complete rows in memory, and passes the others to {@code consumer}, in slices. */
+    private void drainRowsWithFileBases(Consumer<List<PartialRow>> consumer) {
         ColumnSet.Interner interner = new ColumnSet.Interner();
-        List<PartialRow> mergedRows =
-                partialRows.stream().map(row -> row.skipMemoryBase(interner)).toList();
+        List<PartialRow> rows = partialRows;
         partialRows = new ArrayList<>();
         partialRowBytes = 0;
-        return completeRows(mergedRows, row -> row.base() instanceof MemoryRows);
+        SliceSizer.forEachSlice(
+                rows.size(),
+                rows.size(),
+                (start, end) -> rows.subList(start, end).stream()
+                        .map(row -> row.skipMemoryBaseWithinBudget(interner))
+                        .toList(),
+                mergedRows -> consumer.accept(completeRows(mergedRows, row -> row.base() instanceof MemoryRows)));
     }
 
     private void convertPartialRows() {
-        List<PartialRow> rows = takeRowsWithFileBases();
+        drainRowsWithFileBases(this::convertRowsWithFileBases);
+    }
+
+    private void convertRowsWithFileBases(List<PartialRow> rows) {
         SliceSizer.forEachSlice(
                 rows.size(),
                 rows.size(),
