@@ -13,7 +13,7 @@ children before their parents would exceed the heap. Instead, `KeptOrphans` coun
 are part of the workspace, so savepoints and reruns restore them. This also exempts the rows that a transaction stores before it adds the constraint, which were refused.
 
 A model-run tester of this fix found that any kept orphan made each catch-up run the statement again whole, so that a bulk `UPDATE` got 40001 beside updates of other rows. A recomputation now keeps the counts
-if no row that differs is an orphan.
+if no row that differs is an orphan. Its tests showed that the check after a catch-up still matched by key, and accepted a new orphan if a concurrent commit had removed an old one. It now tests the counts too.
 
 **Limit.** Uncommitted rows have no stable ids. In a table without a primary key, if one statement updates an old and a new orphan with one key and a later one removes only the new one, the commit is refused.
 

@@ -140,6 +140,23 @@ class ConstraintConflictTest extends EngineTestBase {
                 .isEqualTo("29999");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            UPDATE stops SET note = 99 WHERE id = 3
+            UPDATE stops SET note = CASE id WHEN 1 THEN 1 ELSE 99 END WHERE id IN (1, 3)
+            DELETE FROM stops WHERE id = 1; UPDATE stops SET note = 99 WHERE id = 3
+            UPDATE stops SET account_id = 1, note = 99 WHERE id = 1
+            """)
+    void catchUpBesideAnOldOrphanRefusesANewOrphan(String concurrentSql) {
+        createStopsWithOrphan("PRIMARY KEY");
+        local.execute("INSERT INTO stops SELECT n, 1 FROM generate_series(3, 30000) n");
+        remote.execute("BEGIN");
+        Supplier<TestSession.Result> _ =
+                remote.executeWithheld("UPDATE stops SET account_id = coalesce(note, account_id)");
+        local.execute(concurrentSql);
+        remote.expectError("COMMIT", "23503");
+    }
+
     @Test
     void statementAfterARecomputationKeepsAnOldOrphan() {
         createStopsWithOrphan("PRIMARY KEY");

@@ -98,8 +98,9 @@ public final class DeferredChecks {
     }
 
     /** Throws 23503 if {@code after} violates a constraint that was deferred. {@code before} violates none. */
-    public void checkAllKeys(DatabaseSnapshot before, DatabaseSnapshot after) {
-        forEachKey(after, _ -> true, (checker, reference) -> checker.checkReference(reference, before, after));
+    public void checkAllKeys(DatabaseSnapshot before, Workspace after) {
+        forEachKey(
+                after.getSnapshot(), _ -> true, (checker, reference) -> checker.checkCatchUp(reference, before, after));
     }
 
     private void forEachKey(

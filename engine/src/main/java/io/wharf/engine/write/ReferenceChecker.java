@@ -42,6 +42,19 @@ record ReferenceChecker(QueryExecutor executor, StatementScope scope) {
                 KeptOrphans.appliesTo(reference) ? changes.getKeptOrphans(reference) : null);
     }
 
+    /** As above, for a transaction whose snapshot was {@code before}, which has passed the check, until it caught up. */
+    void checkCatchUp(TableReference reference, DatabaseSnapshot before, Workspace after) {
+        checkReference(reference, before, after.getSnapshot());
+        if (KeptOrphans.appliesTo(reference)) {
+            // The difference cannot tell a new orphan from an old one with the same key.
+            ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(after.getSnapshot(), reference);
+            ReferenceSnapshot earlier = current.findEarlierSnapshot(before);
+            if (earlier != null && current.differsInOrphans(earlier)) {
+                after.getKeptOrphans(reference).checkUncommittedRows(current);
+            }
+        }
+    }
+
     /** If {@code keptOrphans} is present, it alone decides which uncommitted rows need no parent. */
     private void checkReference(
             TableReference reference,
