@@ -22,7 +22,7 @@
 
 **Cause.** Two unrelated replicas were compared only if no third one answered, so an empty one merged both histories. And a disk whose peers knew only its earlier stamps was taken for the current one beside two old ones.
 
-**Fix.** Both cases are undecided, and no rejoin uses such a disk. With witnesses, two intact peers pair and then refuse it. Otherwise the operator replaces it, or uses `--accept-data-loss` on an old or empty disk.
+**Fix.** Both cases are undecided, and no rejoin uses such a disk. The operator replaces it, or uses `--accept-data-loss` on an old or empty disk.
 
 **Cost.** Two old disks beside a current one that has restarted since now need that option even if no purge proves them old.
 

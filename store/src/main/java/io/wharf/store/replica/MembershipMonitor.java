@@ -1,5 +1,6 @@
 package io.wharf.store.replica;
 
+import com.google.common.collect.Sets;
 import io.wharf.common.FormatFeature;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Fence;
@@ -10,12 +11,14 @@ import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.ShardRouter;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,8 +30,13 @@ final class MembershipMonitor {
     private static final int PAIRING_TIMEOUT_DIVISOR = 6;
 
     private static final String CONFLICT_CAUSE =
-            "its peers do not know its last start; replace a directory that has been used in a copy of this cluster,"
-                    + " or if two disks are empty or old, start one of those with --accept-data-loss";
+            "its peers do not know its last start, so it may hold the only current data; if two disks are empty or old,"
+                    + " start one of those with --accept-data-loss; replace a directory only if it has been used in a copy"
+                    + " of this cluster";
+    private static final String DIVERGENCE_CAUSE =
+            "its directory has been used in a copy of this cluster, or both peers were started on old directories; keep"
+                    + " it if it may hold the only current data, and start the node with its own or an empty one only"
+                    + " if it is from a copy";
 
     private final ShardClient shard;
     private final Proposer proposer;
@@ -37,6 +45,7 @@ final class MembershipMonitor {
     private final Duration exclusionTimeout;
     private final Map<Integer, Long> lastReplyNanos = new HashMap<>();
     private final BooleanSupplier acceptsDataLoss;
+    private final BooleanSupplier isMapVerified;
 
     MembershipMonitor(
             ShardClient shard,
@@ -44,7 +53,8 @@ final class MembershipMonitor {
             Replica replica,
             int nodeIndex,
             Duration exclusionTimeout,
-            BooleanSupplier acceptsDataLoss) {
+            BooleanSupplier acceptsDataLoss,
+            BooleanSupplier isMapVerified) {
         this.shard = shard;
         // The reads of an exclusion need the local vote, and their timeout would delay the rejoin that restores it.
         this.proposer = new Proposer(router, _ -> {
@@ -57,6 +67,7 @@ final class MembershipMonitor {
         this.nodeIndex = nodeIndex;
         this.exclusionTimeout = exclusionTimeout;
         this.acceptsDataLoss = acceptsDataLoss;
+        this.isMapVerified = isMapVerified;
     }
 
     void checkMembership() {
@@ -70,8 +81,10 @@ final class MembershipMonitor {
             answering = Peer.pollReplicas(shard, List.copyOf(answering.keySet()));
             witnesses = witnessPoll.get();
         }
+        // An undecided disk may be the only current one, so it must not count as silent and allow a pairing without it.
+        Set<Integer> undecidedNodes = listUndecidedNodes(answering.values());
         removeRejectedDisks(answering);
-        List<Integer> silentNodes = updateSilentNodes(answering.keySet());
+        List<Integer> silentNodes = updateSilentNodes(Sets.union(answering.keySet(), undecidedNodes));
         replica.getDeclaredLostNodes().removeAll(answering.keySet());
         Peer self = answering.remove(nodeIndex);
         if (self == null) {
@@ -92,6 +105,13 @@ final class MembershipMonitor {
                 && new ShardLayout(shard.getLatestMap()).allowsFeature(FormatFeature.JOIN_STAMPS)) {
             JoinStamps.stampReplica(self, peers);
         }
+    }
+
+    private static Set<Integer> listUndecidedNodes(Collection<Peer> replicas) {
+        return replicas.stream()
+                .filter(member -> JoinStamps.checkDisk(member, replicas) == JoinStamps.Verdict.UNDECIDED)
+                .map(Peer::node)
+                .collect(Collectors.toSet());
     }
 
     /** Removes the replicas whose records no rejoin may use, and handles the local one if it is among them. */
@@ -123,10 +143,15 @@ final class MembershipMonitor {
     /** The local replica has not caught up since its start, so it drew its stamp before any of the statuses was requested. */
     private void rejectLocalDisk(Peer self, List<Peer> replicas) {
         if (JoinStamps.checkDisk(self, replicas) == JoinStamps.Verdict.DIVERGED) {
-            String cause =
-                    "its directory has been used in a copy of this cluster; start it with its own or an empty one";
-            replica.suspendReplica(cause);
-            LOG.error("shard {} refuses node {}: {}", shard.getShard().getFirstSlot(), nodeIndex, cause);
+            replica.suspendReplica(DIVERGENCE_CAUSE);
+            LOG.error("shard {} refuses node {}: {}", shard.getShard().getFirstSlot(), nodeIndex, DIVERGENCE_CAUSE);
+            return;
+        }
+        if (!isMapVerified.getAsBoolean()) {
+            // The reset would erase the stamp by which MapVerifier rejects the map of a copy at each later start.
+            if (self.status().getVoting()) {
+                var _ = self.applyFence(Fence.newBuilder().setStopVoting(true));
+            }
             return;
         }
         Rejoin.preserveAbandonedDisk(replica, self, replicas);

@@ -85,7 +85,13 @@ public final class ReplicaTasks {
             // The tasks stay with this version: a quorum of another would prove nothing about this replica.
             Proposer proposer = new Proposer(router, _ -> shard);
             MembershipMonitor monitor = new MembershipMonitor(
-                    shard, router, replica, nodeIndex, settings.exclusionTimeout(), acceptsDataLoss);
+                    shard,
+                    router,
+                    replica,
+                    nodeIndex,
+                    settings.exclusionTimeout(),
+                    acceptsDataLoss,
+                    replicas::isMapVerified);
             startTask(
                     "membership",
                     () -> {

@@ -39,6 +39,9 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         IntStream.rangeClosed(0, restartedPeerCount).forEach(node -> faults.restartNode(node, 0));
         advanceTime(Duration.ofSeconds(5));
 
+        if (!nodes.get(0).isUp()) {
+            assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
+        }
         assertOriginalSurvives(0);
     }
 
@@ -56,7 +59,13 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         restartAllNodes();
 
         assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
+        assertThat(nodes.get(1).isUp()).isFalse();
+        nodes.get(0).crashNode();
+        advanceTime(Duration.ofSeconds(5));
         assertThat(nodes.get(1).isUp()).isEqualTo(witnessCount > 0);
+        faults.startNode(0);
+        advanceTime(Duration.ofSeconds(5));
+        assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
         assertOriginalSurvives(0);
     }
 
@@ -120,6 +129,42 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         assertOriginalSurvives(copiedNode);
     }
 
+    /** The original has restarted more often, so the disk is also provably old. The copy's map has the same shard versions. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 1", "true, 1"})
+    void ignoresLaterShardMapOnASupersededDisk(boolean restartsAll, int witnessCount) {
+        startCurrentFormat(witnessCount);
+        nodes.get(0).setPlacement("copy-zone", Duration.ZERO);
+        restartCluster(1);
+        putKeys("copy-", 10);
+        nodes.get(0).takeSnapshot();
+        nodes.get(0).setPlacement("", Duration.ZERO);
+        nodes.forEach(node -> node.restoreSnapshot(ORIGINAL_SNAPSHOT));
+        restartCluster(2);
+        putKeys("original-", 10);
+        ShardMap originalMap = nodes.get(1).getMap();
+
+        nodes.get(0).restoreSnapshot(COPY_SNAPSHOT);
+        if (restartsAll) {
+            restartAllNodes();
+        } else {
+            faults.startNode(0);
+        }
+        advanceTime(Duration.ofSeconds(10));
+        assertThat(nodes.get(0).getMap().getVersion()).isGreaterThan(originalMap.getVersion());
+        // The register is unreadable until the other nodes start.
+        nodes.forEach(SimulatedNode::crashNode);
+        List.of(0, 1).forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(10));
+        IntStream.range(2, nodes.size()).forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(10));
+
+        assertThat(nodes.get(1).getMap()).isEqualTo(originalMap);
+        assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
+        assertOriginalSurvives(0);
+        assertThat(nodes).allMatch(node -> node.getMap().equals(originalMap));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsFormatVersionBesideAFinalizedCopy(boolean restartsAll) {
@@ -176,10 +221,18 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         assertOriginalSurvives(0);
     }
 
+    /** A witness that has attested nothing since the snapshot is restored with the two disks. */
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void rebuildsTwoOldDisksFromTheCurrentOne(boolean changesMap) {
-        startCurrentFormat(0);
+    @CsvSource({
+        "false, 0, false",
+        "true, 0, false",
+        "false, 1, false",
+        "true, 1, false",
+        "false, 1, true",
+        "true, 1, true"
+    })
+    void rebuildsTwoOldDisksFromTheCurrentOne(boolean changesMap, int witnessCount, boolean lacksAttestations) {
+        startCurrentFormat(witnessCount);
         restartCluster(2);
         if (changesMap) {
             nodes.get(0).setPlacement("zone", Duration.ZERO);
@@ -187,8 +240,16 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         }
         putKeys("original-", 10);
         List.of(1, 2).forEach(node -> nodes.get(node).restoreSnapshot(ORIGINAL_SNAPSHOT));
+        if (lacksAttestations) {
+            nodes.getLast().restoreSnapshot(ORIGINAL_SNAPSHOT);
+        }
         restartAllNodes();
-        assertThat(nodes.get(0).getRecoveryCause()).contains("--accept-data-loss");
+        advanceTime(Duration.ofSeconds(10));
+
+        assertThat(nodes.subList(1, 3)).noneMatch(SimulatedNode::isUp);
+        assertThat(nodes.get(0).getRecoveryCause())
+                .containsSubsequence("may hold the only current data", "--accept-data-loss", "only if", "a copy of");
+        assertThat(nodes.get(0).getDisk().listRowKinds()).contains("R");
 
         nodes.get(1).acceptDataLoss();
         faults.restartNode(1, 0);
