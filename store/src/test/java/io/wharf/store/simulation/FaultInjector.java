@@ -1,18 +1,29 @@
 package io.wharf.store.simulation;
 
+import com.google.protobuf.ByteString;
 import io.wharf.store.proto.MapNode.State;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Shards;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Starts the nodes and strikes them with random faults, with at most one bad disk at a time. */
 final class FaultInjector {
+    private static final Pattern REFUSAL_PATTERN =
+            Pattern.compile("holds acknowledged or unfinished writes, such as ([^,]+),");
+
+    /** The write that a node named when it refused to follow {@code --trust-disk}. {@code number} is its content. */
+    record DiscardedWrite(String key, int number) {}
+
+    private final List<DiscardedWrite> discardedWrites = new ArrayList<>();
     private final EventLoop loop;
     private final Random random;
     private final SimulatedNetwork network;
@@ -52,6 +63,10 @@ final class FaultInjector {
         return restartsUnderExclusion;
     }
 
+    List<DiscardedWrite> getDiscardedWrites() {
+        return discardedWrites;
+    }
+
     /** Adds corrupt, foreign and hung disks to the empty and old ones. */
     void enablePartialDiskFaults() {
         hasPartialDiskFaults = true;
@@ -77,7 +92,13 @@ final class FaultInjector {
     private void discardUnfinishedCommits() {
         for (int index = 0; index < nodes.size(); index++) {
             SimulatedNode node = nodes.get(index);
-            if (node.isRunning() && node.getRecoveryCause().contains("holds acknowledged or unfinished writes")) {
+            Matcher refusal = REFUSAL_PATTERN.matcher(node.isRunning() ? node.getRecoveryCause() : "");
+            if (refusal.find()) {
+                ByteString content = node.readContentPrefix(refusal.group(1));
+                if (!content.isEmpty()) {
+                    discardedWrites.add(new DiscardedWrite(
+                            refusal.group(1), content.asReadOnlyByteBuffer().getInt()));
+                }
                 node.crashNode();
                 node.acceptDataLoss();
                 node.startNode(new SimulatedProcess(loop, network, random, index), omitsLastWitness);

@@ -2,12 +2,15 @@ package io.wharf.store.simulation;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Ballot;
+import io.wharf.store.proto.BlobBlocks;
+import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.proto.Value;
+import io.wharf.store.protocol.BlobFormat;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Witnesses;
@@ -229,6 +232,18 @@ final class SimulatedNode {
     /** Returns an empty string if the node is up. */
     String getRecoveryCause() {
         return tasks.findRecoveryCause().orElse("");
+    }
+
+    /** Returns the local content of {@code key}, limited to the first block of a blob. It is empty if the disk has lost it. */
+    ByteString readContentPrefix(String key) {
+        KeyRecord record = replicas.readRecord(ByteString.copyFromUtf8(key));
+        BlobBlocks blob = BlobFormat.describeBlob(record.getKey(), record.getValue());
+        return disk.hasBlob(blob.getBlobId())
+                ? BlobFormat.sliceContent(blob.toBuilder()
+                        .setBlockCount(1)
+                        .setData(disk.readBlocks(blob))
+                        .build())
+                : record.getContent();
     }
 
     boolean excludesNode(int node) {

@@ -322,6 +322,7 @@ final class StoreSimulation {
                 throw new LinearizabilityError(key, history);
             }
         });
+        faults.getDiscardedWrites().forEach(this::verifyWriteIsUnfinished);
         // A write with unknown outcome may still surface after a delete, which the second pass then removes.
         for (int pass = 0; pass < 2; pass++) {
             runOnEveryKey(RecordingClient::deleteKey);
@@ -330,6 +331,16 @@ final class StoreSimulation {
         awaitCondition(
                 "only the map and the states remain",
                 () -> IntStream.range(0, faults.countStorageNodes()).allMatch(this::holdsOnlyMetadata));
+    }
+
+    /** The trusted disks have lost nothing, so a refusal that names an acknowledged or observed write is false. */
+    private void verifyWriteIsUnfinished(FaultInjector.DiscardedWrite write) {
+        assertThat(histories.get(write.key()).getOperations())
+                .as("a node refused to rejoin only because of an unfinished write: %s", write)
+                .extracting(RegisterHistory.Operation::description)
+                .anyMatch(description ->
+                        description.matches("(put|create|replace \\d+ by) " + write.number() + "(: false)?"))
+                .doesNotContain("read " + write.number());
     }
 
     private boolean holdsOnlyMetadata(int index) {
