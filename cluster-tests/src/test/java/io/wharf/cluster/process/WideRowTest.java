@@ -2,6 +2,7 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +124,40 @@ class WideRowTest {
             assertThat(TestCluster.queryLong(connection, "SELECT count(*) FROM copies WHERE c0 = c999"))
                     .isPositive()
                     .isEqualTo(insertedRowCount);
+        }
+    }
+
+    /** The rows of each insert take 24 MB. */
+    @Test
+    @KnownIssue(failurePattern = "the rows of bulk statements that wait for a permit exceed")
+    void queuesConcurrentBulkStatements(@TempDir Path directory) throws Exception {
+        int sessionCount = 20;
+        try (TestCluster cluster = startCluster(directory);
+                Connection connection = cluster.openConnection(NODE_ID);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            TestCluster.executeSql(
+                    connection,
+                    "CREATE TABLE readings AS SELECT %s FROM generate_series(1, 100000) i; CREATE TABLE copies (LIKE readings)"
+                            .formatted(IntStream.range(0, 30)
+                                    .mapToObj(index -> "i AS c" + index)
+                                    .collect(Collectors.joining(", "))));
+            // This loads the columns, so that the local executor runs the inserts.
+            for (int round = 0; round < 3; round++) {
+                TestCluster.executeSql(connection, "SELECT * FROM readings");
+            }
+
+            Callable<Void> insertCopies = () -> {
+                try (Connection session = cluster.openConnection(NODE_ID)) {
+                    TestCluster.executeSql(session, "INSERT INTO copies SELECT * FROM readings");
+                    return null;
+                }
+            };
+            for (Future<Void> insert : executor.invokeAll(Collections.nCopies(sessionCount, insertCopies))) {
+                insert.get();
+            }
+
+            assertThat(TestCluster.queryLong(connection, "SELECT count(*) FROM copies"))
+                    .isEqualTo(sessionCount * 100_000L);
         }
     }
 
