@@ -10,6 +10,7 @@ import io.wharf.maintenance.MaintenanceService;
 import io.wharf.table.Segment;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -214,7 +215,7 @@ class FollowerHeapTest extends InProcessCluster {
         }
         failOverToFollower();
         Awaitility.await("the takeover of unflushed partial rows")
-                .atMost(TIMEOUT)
+                .atMost(Duration.ofSeconds(10))
                 .until(() -> follower.ownsDatabase(table));
         try (PinnedSnapshot snapshot = table.acquireSnapshot()) {
             assertThat(snapshot.getState().measureTailHeapBytes())

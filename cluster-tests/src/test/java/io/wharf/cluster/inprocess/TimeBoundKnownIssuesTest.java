@@ -20,7 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Waits and reads that once had no time bound. */
+/** Waits and reads that must end with their statement. */
 class TimeBoundKnownIssuesTest extends InProcessCluster {
     private static final Duration REACTION_TIMEOUT = Duration.ofSeconds(1);
 
@@ -86,7 +86,7 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
             cancelStatement();
             assertFailsWith(SqlState.QUERY_CANCELED, () -> getResult(statement));
 
-            assertThat(readEnd).as("the end of the read after its statement").succeedsWithin(TIMEOUT);
+            assertThat(readEnd).as("the end of the read after its statement").succeedsWithin(REACTION_TIMEOUT);
         } finally {
             response.countDown();
         }
