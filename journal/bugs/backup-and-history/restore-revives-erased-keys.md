@@ -8,8 +8,8 @@
 
 **Fix.** A restore across a vacuum, or of a dropped table, never shares runs. It removes each former default from the definition before it fills the table, and rewrites the segments that lack the column.
 
-**Limit.** A version from inside the vacuum, after its last fence, still counts as a later one.
+The first version missed the vacuum's own versions between its last fence and its rebuild of the indexes. The vacuum now ends with another fence.
 
-**Cost.** Such a restore builds the indexes again, even if no row was deleted.
+**Cost.** Such a restore builds the indexes again, even if no row was deleted. A bulk update of a wide table can run once more beside a vacuum.
 
 **Test.** `ErasureTest.restoreSharesNoIndexRunWithTheKeysOfAnErasedFile` and `restoreKeepsAFormerDefaultOutOfTheDefinition`.

@@ -93,13 +93,16 @@ class ErasureTest extends EngineTestBase {
         local.execute("DELETE FROM people WHERE id > 30000");
         cluster.compactTables(databaseName);
         Set<String> erasedKeys = new HashSet<>(listObjectKeys());
-        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        long firstVersion = Long.parseLong(local.queryValue("SELECT current_version FROM wharf_history"));
         local.execute("VACUUM FULL people");
+        long lastVersion = Long.parseLong(local.queryValue("SELECT current_version FROM wharf_history"));
         erasedKeys.removeAll(listObjectKeys());
 
-        remote.execute("RESTORE TABLE people TO VERSION AS OF " + version);
+        for (long version = firstVersion; version <= lastVersion; version++) {
+            remote.execute("RESTORE TABLE people TO VERSION AS OF " + version);
 
-        assertThat(listObjectKeys()).doesNotContainAnyElementsOf(erasedKeys);
+            assertThat(listObjectKeys()).as("version %d", version).doesNotContainAnyElementsOf(erasedKeys);
+        }
         assertThat(remote.queryValue("SELECT count(*) FROM people WHERE note = 'note'"))
                 .isEqualTo("30000");
     }

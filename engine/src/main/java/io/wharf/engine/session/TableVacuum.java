@@ -62,6 +62,10 @@ final class TableVacuum {
                 CancellationPoints.checkCancelled();
             }
             rebuildIndexes(tableId);
+            // A restore shares the index runs and the definition only of a version after the last fence.
+            try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
+                var _ = fenceBases(tableId, pin.getState().getVersion());
+            }
             return true;
         } catch (WharfException exception) {
             CancellationPoints.checkCancelled();
