@@ -6,8 +6,8 @@
 
 **Cause.** `FunctionVersions` compares only the names of functions in stored texts, which have no types.
 
-**Fix.** While the binder binds a text that it will store, `DefinitionVersions` requires the cluster format version of each new signature, literal and construct. Four of them need version 6, because e86d9ad0 cannot use them. A rename of a function also changes the qualified parameters in its original text, which 13aa3cd3 binds.
+**Fix.** While the binder binds a text that it will store, `DefinitionVersions` requires the cluster format version of each new signature, literal and construct. Five of them need version 6, because e86d9ad0 cannot use them. A rename of a function also changes the qualified parameters in its original text, which 13aa3cd3 binds.
 
-**Cost.** The list comes from a review of each release's changes. Values that a definition reads from rows, such as a JSON path in a column, are not checked. Nor is a view that passes a column to a function which aggregates only its parameters; both earlier releases fail that call with 42803.
+**Cost.** The list comes from a review of each release's changes. Values that a definition reads from rows, such as a JSON path in a column, are not checked.
 
 **Test.** `FormatGateTest.refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks`.

@@ -87,6 +87,7 @@ final class BindContext {
     private final List<Long> volatileReadTableIds = new ArrayList<>(0);
     private final List<Long> writtenTableIds = new ArrayList<>(0);
     private boolean mayLackRows;
+    private int parameterAggregateCount;
     private int nationalLiteralCount;
     private boolean areNationalLiteralsTyped = true;
     private final SymbolAllocator symbols = new SymbolAllocator();
@@ -419,6 +420,7 @@ final class BindContext {
         if (expandedFunctions.contains(function)) {
             throw WharfException.createUnsupported("the recursive function " + function.functionName());
         }
+        boolean isNewCall = isInNewDefinition();
         String statementSource = source;
         boolean wasRecording = zonedLiterals.isRecording();
         int scanCount = scannedTableIds.size();
@@ -431,9 +433,14 @@ final class BindContext {
         }
         source = function.bodySql();
         zonedLiterals.setRecording(false);
+        int aggregateCount = parameterAggregateCount;
         expandedFunctions.add(function);
         try {
-            return relations.bindAsInvoker(() -> columnUses.bindSeparateText(binder));
+            T result = relations.bindAsInvoker(() -> columnUses.bindSeparateText(binder));
+            if (isNewCall && parameterAggregateCount > aggregateCount) {
+                DefinitionVersions.requireVersion(this, DefinitionVersions.Construct.PARAMETER_AGGREGATE);
+            }
+            return result;
         } finally {
             expandedFunctions.removeLast();
             bodySearchPath = callerSearchPath;
@@ -486,6 +493,11 @@ final class BindContext {
                 && scope.namesArgument(name)) {
             qualifiedParameters.put(name.offset(), name.getLastPart());
         }
+    }
+
+    /** Records that a function's body aggregates only arguments that are not constant. */
+    void recordParameterAggregate() {
+        parameterAggregateCount++;
     }
 
     boolean isInFunction() {

@@ -27,6 +27,7 @@ final class DefinitionVersions {
         NULL_IN_DOMAIN(6, "a column of a NOT NULL domain from a query with an outer join"),
         HOST_BESIDE_CIDR(6, "a comparison of a cidr with an untyped host address"),
         GROUPED_FUNCTION_CALL(6, "a grouped call of a function that has a subquery or FROM"),
+        PARAMETER_AGGREGATE(6, "a call that passes a column to a function that aggregates only its parameters"),
         DOMAIN_OVERLOAD(6, "a function body that chooses among overloads with a domain");
 
         private final int formatVersion;
@@ -46,7 +47,7 @@ final class DefinitionVersions {
         }
     }
 
-    private static void requireVersion(BindContext context, Construct construct) {
+    static void requireVersion(BindContext context, Construct construct) {
         context.getEnvironment().formatCheck().accept("storing " + construct.description, construct.formatVersion);
     }
 
