@@ -1,0 +1,11 @@
+# Updates of a row that entered a row filter prevent all commits
+
+**Found by** a model-run tester of subscriptions.
+
+**Symptom:** A row with a TOAST value entered a row filter, and was then updated 50 times a second while the publisher had other writes. No subscribed table changed until the load ended, and `last_error` was NULL. A queue whose rows enter the filter and get one more update has the same effect.
+
+**Cause:** Since [the fix of later large values](later-large-value.md), `ChangeApplier` reads the value again at each update of such a row. Each read moves the minimum commit position of `FetchedValues` to the publisher's current one, and only a commit forgets the row.
+
+**Still open.** No fix has been tried. An update that keeps its key may need no new read.
+
+**Test:** `SubscriptionKnownIssuesTest.commitsWhileARowThatEnteredTheRowFilterIsUpdated`.
