@@ -63,6 +63,31 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "division by zero")
+    void volatileOperandGuardsLaterOperandOverJoin() throws SQLException {
+        assertThat(queryValue("""
+                SELECT count(*) FROM (VALUES (1, 1), (2, 2)) a(id, x) JOIN (VALUES (1, 0), (2, 2)) b(id, y) ON a.id = b.id
+                WHERE x - y > random() AND 10 / (x - y) > 0""")).isEqualTo("1");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "comparing a volatile value")
+    void comparesVolatileRowWithUncorrelatedSubqueryInLeftJoin() throws SQLException {
+        assertThat(queryValue("""
+                SELECT count(b) FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 3) b
+                ON a = b AND (a, random(0, 0)) NOT IN (SELECT n, 0 FROM (VALUES (1), (NULL)) v(n) WHERE n > 0)""")).isEqualTo("2");
+    }
+
+    /** A comparison of each pair with each row of the subquery would take 90 billion steps. */
+    @Test
+    @KnownIssue(failurePattern = "statement timeout")
+    void searchesLargeSubqueryForVolatileOperandOfFullJoin() throws SQLException {
+        assertThat(queryValue("""
+                SELECT count(*) FROM generate_series(1, 300000) a FULL JOIN generate_series(1, 300000) b
+                ON a = b AND a + random(0, 0) IN (SELECT generate_series(1, 300000))""", Duration.ofSeconds(5))).isEqualTo("300000");
+    }
+
+    @Test
     void changesSettingAfterSort() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {

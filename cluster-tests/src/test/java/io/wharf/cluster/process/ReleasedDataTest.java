@@ -198,6 +198,24 @@ class ReleasedDataTest {
         }
     }
 
+    @Test
+    @KnownIssue(failurePattern = "needs cluster format version 6")
+    void acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization(@TempDir Path directory) throws Exception {
+        unpackFixture("e86d9ad0", Files.createDirectory(directory.resolve("cluster")));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.executeSql(NODE_ID, """
+                    CREATE DOMAIN pallet_count AS int NOT NULL;
+                    CREATE TABLE loads AS SELECT 1 AS id, 5::pallet_count AS pallets; CREATE TABLE labels (id int, label text);
+                    CREATE FUNCTION get_label(load_id int) RETURNS text STABLE RETURN (SELECT label FROM labels WHERE id = load_id)""");
+            cluster.executeSql(NODE_ID, """
+                    CREATE TABLE labeled_loads AS SELECT pallets, label FROM loads LEFT JOIN labels USING (id);
+                    CREATE VIEW load_counts AS SELECT get_label(id), count(*) FROM loads GROUP BY id""");
+
+            assertThat(cluster.queryLong(NODE_ID, "SELECT pallets + count FROM labeled_loads, load_counts"))
+                    .isEqualTo(6);
+        }
+    }
+
     static void unpackFixture(String commitId, Path outputDirectory) {
         Path archive = FIXTURE_DIRECTORY.resolve(commitId + ".tar.gz");
         Programs.runProgram(List.of("tar", "-xzf", archive.toString(), "-C", outputDirectory.toString()), Map.of(), "")

@@ -1,0 +1,15 @@
+# The cluster format refuses DDL that earlier releases run
+
+**Found by** a model-run tester of recent fixes.
+
+**Symptom.** Between the restart with the new release and `finalize-upgrade`, two kinds of statements that 13aa3cd3 and e86d9ad0 run are 55000:
+
+- `CREATE TABLE AS` or a materialized view with an outer join and a column of a `NOT NULL` domain, even from the preserved input.
+- A grouped view that passes a key or an aggregate to a SQL function with a subquery, such as `SELECT get_label(id), count(*) FROM loads GROUP BY id`.
+
+**Cause.** Two checks of [the gate for stored definitions](stored-signature-of-new-release.md) are wider than the constructs that earlier releases lack. `DefinitionVersions.checkQueryColumns` does not test
+whether the column is on a nullable side. `Aggregation.rewriteOverGroups` refuses each such call, also if its arguments are grouped.
+
+**Fix.** Open, and not attempted. Until then, cast the column to its base type, or finalize the upgrade first.
+
+**Test.** `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization` is expected to fail.
