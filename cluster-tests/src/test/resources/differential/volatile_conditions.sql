@@ -60,6 +60,24 @@ SELECT is_half(count(e.id + k.kind), 2000) FROM events e FULL JOIN kinds k ON e.
 SELECT is_half(count(k.kind), 2000) FROM events e JOIN kinds k ON (e.kind = k.kind OR e.id = -k.kind) AND random() < (SELECT rate FROM sampling);
 SELECT is_half(count(e.id), 2000) FROM kinds k LEFT JOIN LATERAL (SELECT id FROM events WHERE kind = k.kind) e ON random() < k.rate;
 SELECT is_half(count(*), 2000) FROM sampling s JOIN generate_series(1, (s.rate * 4000)::int) ON random() < 0.5;
+-- A volatile operand of AND guards the later operands. PostgreSQL keeps their order only if the later ones cost more.
+SELECT count(*) FROM events e JOIN kinds k ON e.kind = k.kind WHERE e.divisor * k.kind > random() AND abs(10 / (e.divisor * k.kind)) + e.id + k.kind + 1 > 0;
+SELECT count(*) FROM events e JOIN kinds k ON e.divisor * k.kind > random() AND abs(10 / (e.divisor * k.kind)) + e.id + k.kind + 1 > 0 AND e.kind + 1 = k.kind + 1;
+SELECT count(*) FROM events e JOIN kinds k ON e.kind = k.kind AND e.divisor * k.kind > random() WHERE abs(10 / (e.divisor * k.kind)) + e.id + k.kind + 1 > 0;
+SELECT count(*) FROM events e, kinds k WHERE e.divisor * k.kind > random() AND abs(9 / (e.divisor * k.kind)) + 1 = k.kind + 1 AND e.kind = k.kind;
+SELECT count(*) FROM events e, kinds k WHERE e.kind = k.kind AND e.divisor * k.kind > random() AND 10 / (e.divisor * k.kind) > (SELECT rate FROM sampling);
+SELECT count(k.kind) FROM events e LEFT JOIN kinds k ON e.kind = k.kind AND e.divisor * k.kind > random() AND abs(10 / (e.divisor * k.kind)) + e.id + k.kind + 1 > 0;
+SELECT count(*) FROM events e LEFT JOIN kinds k ON e.kind = k.kind WHERE e.divisor * k.kind > random() AND abs(10 / (e.divisor * k.kind)) + e.id + k.kind + 1 > 0;
+SELECT count(*) FROM events e JOIN kinds k ON e.kind = k.kind WHERE e.divisor > random() AND abs(10 / e.divisor) + e.id > 0;
+SELECT is_half(count(*), 1000) FROM events e JOIN kinds k ON e.kind = k.kind WHERE e.divisor * sign(k.kind) > 2 * random() AND abs(10 / (e.divisor * k.kind)) + e.id + k.kind + 1 > 0;
+SELECT count(*) FROM events e JOIN kinds k ON e.divisor > random() AND abs(10 / e.divisor) + e.id > 0 AND e.kind = k.kind;
+SELECT count(*) FROM events e LEFT JOIN kinds k ON e.kind = k.kind WHERE e.divisor > random() AND abs(10 / e.divisor) + e.id > 0;
+SELECT count(*) FROM events e, kinds k, sampling s WHERE e.kind = k.kind AND s.rate = k.rate AND e.divisor > random() AND abs(10 / e.divisor) + e.id > 0;
+-- A row with a volatile field before NOT IN, in an outer join.
+SELECT count(k.kind), count(*) FROM events e LEFT JOIN kinds k ON e.kind = k.kind AND (e.kind, random(1, 1)) NOT IN (SELECT kind, 1 FROM kinds WHERE kind > 0);
+SELECT count(k.kind), count(*) FROM events e LEFT JOIN kinds k ON e.kind = k.kind AND (e.kind, random(1, 1)) NOT IN (VALUES (1, NULL), (2, 1), (NULL, 2));
+SELECT is_half(count(k.kind), 2000), count(*) FROM kinds k RIGHT JOIN events e ON e.kind = k.kind AND (e.kind, random(0, 1)) NOT IN (SELECT kind, 1 FROM kinds);
+SELECT is_half(count(e.id), 2000) FROM kinds k LEFT JOIN events e ON e.kind = k.kind AND (k.kind, random(0, 1)) NOT IN (SELECT kind, 1 FROM kinds);
 -- Correlated and lateral subqueries.
 SELECT kind, is_half((SELECT count(*) FROM events e WHERE e.kind = k.kind AND random() < k.rate), 500) FROM kinds k;
 SELECT kind, is_half(cardinality(ARRAY(SELECT id FROM events e WHERE e.kind = k.kind AND random() < k.rate)), 500) FROM kinds k;

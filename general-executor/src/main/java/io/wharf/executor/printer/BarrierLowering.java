@@ -207,15 +207,16 @@ final class BarrierLowering {
         boolean defersConjuncts = false;
         for (Expression conjunct : isOn ? onConjuncts : whereConjuncts) {
             defersConjuncts |= Fallibility.mayRejectInput(conjunct) && readsMatchedTarget(conjunct, guards, join);
+            boolean canMove = !hasVolatileGuard(conjunct, guards);
             if (defersConjuncts && readsMatchedTarget(conjunct, guards, join)) {
                 exposedSymbols.addAll(exposure.findExposedSymbols(conjunct));
                 guards.add(conjunct);
                 remaining.add(GuardedConditions.createOrderedConjunction(guards.stream()
                         .filter(guard -> Expressions.isLocalTo(guard, join))
                         .toList()));
-            } else if (filtersLeft && Expressions.isLocalTo(conjunct, join.left())) {
+            } else if (canMove && filtersLeft && Expressions.isLocalTo(conjunct, join.left())) {
                 leftConjuncts.add(conjunct);
-            } else if (filtersRight && !join.lateral() && Expressions.isLocalTo(conjunct, join.right())) {
+            } else if (canMove && filtersRight && !join.lateral() && Expressions.isLocalTo(conjunct, join.right())) {
                 rightConjuncts.add(conjunct);
             } else {
                 exposedSymbols.addAll(exposure.findExposedSymbols(conjunct));
@@ -242,6 +243,14 @@ final class BarrierLowering {
                         Expressions.combineConjuncts(remaining),
                         join.lateral())
                 : addFilter(inputs, remaining);
+    }
+
+    /** Returns whether {@code conjunct} can fail for a column that one of {@code guards} with a volatile call reads. Such a guard stays at the join. */
+    private boolean hasVolatileGuard(Expression conjunct, List<Expression> guards) {
+        return guards.stream()
+                .filter(VolatileConditions::hasVolatileCall)
+                .anyMatch(guard -> !Collections.disjoint(
+                        Expressions.getReferencedSymbols(guard), exposure.findExposedSymbols(conjunct)));
     }
 
     /**

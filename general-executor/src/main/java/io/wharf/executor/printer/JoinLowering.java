@@ -20,8 +20,7 @@ import java.util.stream.Stream;
 
 /** Rewrites the join conditions that DuckDB plans or evaluates wrongly. */
 final class JoinLowering {
-    private static final Set<ComparisonOperator> EQUALITIES =
-            Set.of(ComparisonOperator.EQUAL, ComparisonOperator.NOT_DISTINCT);
+    static final Set<ComparisonOperator> EQUALITIES = Set.of(ComparisonOperator.EQUAL, ComparisonOperator.NOT_DISTINCT);
     static final Set<ComparisonOperator> INEQUALITIES = Set.of(
             ComparisonOperator.LESS,
             ComparisonOperator.LESS_OR_EQUAL,
@@ -117,9 +116,45 @@ final class JoinLowering {
         return new Plan.Join(
                 Plan.JoinKind.LEFT,
                 keepsLeft ? left : right,
-                new Plan.Filter(keepsLeft ? right : left, condition),
+                filterPairs(keepsLeft ? right : left, Expressions.splitConjuncts(condition)),
                 Expressions.TRUE,
                 true);
+    }
+
+    /** Filters the lateral {@code input}. {@link QuantifierLowering} repeats the row before NOT IN, so its volatile fields become columns. */
+    private Plan filterPairs(Plan input, List<Expression> conjuncts) {
+        for (int index = 0; index < conjuncts.size(); index++) {
+            List<Plan.Assignment> fields = new ArrayList<>();
+            Expression conjunct = extractVolatileFields(conjuncts.get(index), fields);
+            if (!fields.isEmpty()) {
+                List<Expression> earlier = new ArrayList<>(conjuncts.subList(0, index));
+                List<Expression> later = new ArrayList<>(List.of(conjunct));
+                for (Expression other : conjuncts.subList(index + 1, conjuncts.size())) {
+                    (isJoinKey(other, join, EQUALITIES) ? earlier : later).add(other);
+                }
+                return filterPairs(Plans.appendOutputs(filterPairs(input, earlier), fields), later);
+            }
+        }
+        return conjuncts.isEmpty() ? input : new Plan.Filter(input, Expressions.combineConjuncts(conjuncts));
+    }
+
+    /** If {@code conjunct} compares a row with a subquery, replaces the row's volatile fields by columns, which it adds to {@code fields}. */
+    private Expression extractVolatileFields(Expression conjunct, List<Plan.Assignment> fields) {
+        if (conjunct instanceof Expression.Not) {
+            return Expressions.mapOperands(conjunct, operand -> extractVolatileFields(operand, fields));
+        }
+        if (!(conjunct instanceof Expression.SubqueryComparison comparison)
+                || comparison.operands().size() == 1) {
+            return conjunct;
+        }
+        return Expressions.mapOperands(conjunct, operand -> {
+            if (!VolatileConditions.hasVolatileCall(operand)) {
+                return operand;
+            }
+            Symbol field = createSymbol.apply(operand.type());
+            fields.add(new Plan.Assignment(field, operand));
+            return new Expression.Column(field);
+        });
     }
 
     /** Replaces each subquery that reads at most one input, with the expressions that guard it, by a column of that input. Its value is needed only where all {@code guards} are TRUE. */

@@ -5,7 +5,13 @@ import io.wharf.executor.printer.SelectBlock.Clause;
 import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -19,16 +25,37 @@ record VolatileConditions(ExpressionPrinter expressions, Supplier<String> aliase
         return Expressions.anyMatch(condition, VolatileConditions::isVolatileCall);
     }
 
-    /** Returns the conjuncts of {@code condition} that have volatile calls, or with {@code isVolatile} false the other ones. */
-    static Expression selectConjuncts(Expression condition, boolean isVolatile) {
-        return Expressions.combineConjuncts(Expressions.splitConjuncts(condition).stream()
-                .filter(conjunct -> hasVolatileCall(conjunct) == isVolatile)
-                .toList());
+    /**
+     * Returns the conjuncts of {@code condition} that must run above the marker, or with {@code isDeferred} false the other ones. Those are
+     * the conjuncts with volatile calls, and the later ones that can fail and are not equality keys.
+     */
+    static Expression selectConjuncts(Expression condition, boolean isDeferred) {
+        List<Expression> selected = new ArrayList<>();
+        boolean followsVolatileCall = false;
+        for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+            boolean isVolatile = hasVolatileCall(conjunct);
+            boolean needsGuard = followsVolatileCall && Fallibility.canFail(conjunct) && !mayBeEqualityKey(conjunct);
+            if ((isVolatile || needsGuard) == isDeferred) {
+                selected.add(conjunct);
+            }
+            followsVolatileCall |= isVolatile;
+        }
+        return Expressions.combineConjuncts(selected);
+    }
+
+    private static boolean mayBeEqualityKey(Expression conjunct) {
+        if (!(conjunct instanceof Expression.Comparison(var operator, var left, var right))
+                || !JoinLowering.EQUALITIES.contains(operator)) {
+            return false;
+        }
+        Set<Symbol> leftSymbols = Expressions.getReferencedSymbols(left);
+        Set<Symbol> rightSymbols = Expressions.getReferencedSymbols(right);
+        return !leftSymbols.isEmpty() && !rightSymbols.isEmpty() && Collections.disjoint(leftSymbols, rightSymbols);
     }
 
     /**
      * Returns the rows of {@code block}, which prints {@code input}, that satisfy {@code condition}. The marker is volatile itself, so
-     * DuckDB neither inlines it nor shares it among the outer rows of a subquery. The other conjuncts precede it, and stay join keys.
+     * DuckDB neither inlines it nor shares it among the outer rows of a subquery. The conjuncts that are not deferred precede it, and stay join keys.
      */
     SelectBlock printFilter(SelectBlock block, Expression condition, Plan input) {
         if (!hasVolatileCall(condition)) {
@@ -37,10 +64,15 @@ record VolatileConditions(ExpressionPrinter expressions, Supplier<String> aliase
         Expression otherConjuncts = selectConjuncts(condition, false);
         SelectBlock rows = otherConjuncts.equals(Expressions.TRUE) ? block : printFilter(block, otherConjuncts, input);
         String marker = aliases.get();
+        Expression deferred = selectConjuncts(condition, true);
+        List<Expression> conjuncts = Expressions.splitConjuncts(deferred);
+        // DuckDB could move a conjunct that does not read the marker below it.
+        Expression ordered = conjuncts.stream().allMatch(VolatileConditions::hasVolatileCall)
+                ? deferred
+                : GuardedConditions.createOrderedConjunction(conjuncts);
         return rows.finishSort()
                 .addClause(Clause.SELECT, "*, random() AS " + marker)
-                .addClause(
-                        Clause.WHERE, printGuardedCondition(selectConjuncts(condition, true), marker + " < 2", input));
+                .addClause(Clause.WHERE, printGuardedCondition(ordered, marker + " < 2", input));
     }
 
     /** Prints the outer {@code join} with {@code condition}. Its calls read a marker of each input, so they run for each pair of rows. */
