@@ -8,6 +8,9 @@
 **Cause.** Since [volatile conditions run for each row](volatile-condition-runs-once.md), `VolatileConditions.printFilter` and `PlanPrinter.printJoin` print all other conjuncts
 below the volatile ones, also those that can fail.
 
-**Fix.** Open, and not attempted. A conjunct that can fail and follows a volatile one should stay after it.
+**Fix.** A conjunct that can fail and follows a volatile one is printed after it, in one ordered `CASE`. An equality whose operands read different columns stays a join key.
+`BarrierLowering` also no longer moves a conjunct to one input if it can fail for a column that an earlier volatile conjunct reads, as in `x > random() AND 10 / x > 0`.
 
-**Test.** `QueryKnownIssuesTest.volatileOperandGuardsLaterOperandOverJoin` is expected to fail.
+**Cost.** Such a conjunct no longer reduces an input or serves as an inequality key. Writing it before the volatile one restores that.
+
+**Test.** `QueryKnownIssuesTest.volatileOperandGuardsLaterOperandOverJoin`, and `volatile_conditions.sql` in `DifferentialTest`.

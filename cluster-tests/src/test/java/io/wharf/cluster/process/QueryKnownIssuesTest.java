@@ -63,7 +63,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "division by zero")
     void volatileOperandGuardsLaterOperandOverJoin() throws SQLException {
         assertThat(queryValue("""
                 SELECT count(*) FROM (VALUES (1, 1), (2, 2)) a(id, x) JOIN (VALUES (1, 0), (2, 2)) b(id, y) ON a.id = b.id
@@ -72,6 +71,13 @@ class QueryKnownIssuesTest {
 
     @Test
     @KnownIssue(failurePattern = "comparing a volatile value")
+    void comparesVolatileRowInDisjunctionOfLeftJoin() throws SQLException {
+        assertThat(queryValue("""
+                SELECT count(b) FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 3) b
+                ON a = b AND (b = 0 OR (a, random(0, 0)) NOT IN (SELECT 1, 0))""")).isEqualTo("2");
+    }
+
+    @Test
     void comparesVolatileRowWithUncorrelatedSubqueryInLeftJoin() throws SQLException {
         assertThat(queryValue("""
                 SELECT count(b) FROM generate_series(1, 3) a LEFT JOIN generate_series(1, 3) b
