@@ -10,6 +10,6 @@
 **Cause.** Two checks of [the gate for stored definitions](stored-signature-of-new-release.md) are wider than the constructs that earlier releases lack. `DefinitionVersions.checkQueryColumns` does not test
 whether the column is on a nullable side. `Aggregation.rewriteOverGroups` refuses each such call, also if its arguments are grouped.
 
-**Fix.** Open, and not attempted. Until then, cast the column to its base type, or finalize the upgrade first.
+**Fix.** A grouped call is refused only if it, or a computed part of an argument, is a key; `FormatGateTest` shows that. The outer join is open, and no fix was tried. Until then, cast the column to its base type, or finalize the upgrade first.
 
 **Test.** `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization` is expected to fail.

@@ -114,6 +114,7 @@ class FormatGateTest {
                 "ALTER TABLE t ADD CHECK (c <> '10.1.2.3/8')",
                 "CREATE TABLE joined AS SELECT a FROM (SELECT 1) one LEFT JOIN (SELECT 1::amount AS a) other ON false",
                 "CREATE VIEW grouped AS SELECT count_rows(n) FROM t GROUP BY count_rows(n)",
+                "CREATE VIEW shifted AS SELECT count_rows(n + 1) FROM t GROUP BY n + 1",
                 "CREATE VIEW summed AS SELECT sum_value(n) FROM t",
                 "CREATE FUNCTION describe_one() RETURNS text RETURN describe_value(1)");
         try (TestCluster cluster = new TestCluster(
@@ -132,6 +133,7 @@ class FormatGateTest {
                         CREATE TABLE computed AS SELECT gcd(4.0, 2), '10.1.2'::cidr; CREATE DOMAIN amount int NOT NULL;
                         CREATE TABLE amounts AS SELECT 1::amount;
                         CREATE FUNCTION count_rows(minimum numeric) RETURNS bigint STABLE RETURN (SELECT count(*) FROM t WHERE n > minimum);
+                        CREATE VIEW counted AS SELECT count_rows(n) AS of_key, count_rows(max(n)) AS of_aggregate FROM t GROUP BY n;
                         CREATE FUNCTION sum_value(value numeric) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT sum(value) FROM t';
                         CREATE FUNCTION describe_value(int) RETURNS text RETURN 'int';
                         CREATE FUNCTION describe_value(amount) RETURNS text RETURN 'amount'""");

@@ -114,10 +114,14 @@ final class Aggregation {
     /** Returns {@code expression}, which was bound over the input rows, as an expression over the groups. */
     Expression rewriteOverGroups(Expression expression) {
         List<Expression> arguments = context.getInlinedArguments(expression);
-        if (!arguments.isEmpty()) {
+        Symbol key = keys.get(expression);
+        // Earlier releases match neither the call nor a computed argument with a key.
+        if (arguments.stream()
+                .anyMatch(argument -> key != null
+                        || Expressions.anyMatch(
+                                argument, node -> !(node instanceof Expression.Column) && keys.containsKey(node)))) {
             DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.GROUPED_FUNCTION_CALL);
         }
-        Symbol key = keys.get(expression);
         if (key != null && (groupingSets.size() == 1 || !context.isWrittenAs(expression, IMPLIED_FORM))) {
             return new Expression.Column(key);
         }
