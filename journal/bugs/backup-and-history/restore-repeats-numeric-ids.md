@@ -6,6 +6,8 @@
 
 **Cause.** `IntegerExtremes` finds the largest value only in `smallint`, `integer` and `bigint` columns, so the sequence is not [advanced](restore-repeats-ids.md).
 
-**Still open.** No fix has been tried.
+**Fix.** It also reads the integers in columns of the other number types and of string types.
 
-**Test.** `RestoreKnownIssuesTest.sequenceSkipsTheRestoredValuesOfANumericColumn`.
+**Cost.** A string column is read whole.
+
+**Test.** `RestoreCompletenessTest.generatorSkipsRestoredValuesAfterAReset`.

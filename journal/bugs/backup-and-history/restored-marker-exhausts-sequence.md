@@ -6,6 +6,6 @@
 
 **Cause.** `RestoredGenerators` [advances beyond the restored values](restore-repeats-ids.md). It ignores the limit of the sequence's type, but not that of the column's type or the sequence's own bound.
 
-**Still open.** No fix has been tried.
+**Fix.** It ignores a value at the nearer of the two limits, unless that value directly follows the other restored ones.
 
-**Test.** `RestoreKnownIssuesTest.restoredMarkerDoesNotExhaustItsSequence`.
+**Test.** `RestoreCompletenessTest.restoredMarkerDoesNotExhaustItsSequence` and `sequenceDoesNotRepeatItsRestoredLastValue`.

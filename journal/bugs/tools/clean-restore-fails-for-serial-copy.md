@@ -6,6 +6,8 @@
 
 **Cause.** Since [copies share their values in a dump](dump-separates-serial-copies.md), the copy's default names the source's sequence, but the catalog still lists its own. `pg_dump` drops that sequence without dropping the default first, which Wharf refuses.
 
-**Still open.** No fix has been tried.
+**Fix.** `pg_depend` lists both sequences for the default, so `pg_dump` drops and sets it in separate statements. A dump of only the copy therefore restores its rows too.
 
-**Test.** `RestoreKnownIssuesTest.cleanRestoreReplacesACopyOfASerialColumn`.
+**Still open.** That fix helps only with `--if-exists`. `DROP DEFAULT` removes a serial column's sequence if its counter is shared, so a plain `DROP SEQUENCE` then finds none. Keeping that sequence would give its owner unchecked access to the shared counter, and has not been tried. Release e86d9ad0 fails in the same way.
+
+**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; without `--if-exists`, `RestoreKnownIssuesTest.cleanRestoreReplacesACopyOfASerialColumn`.

@@ -8,7 +8,7 @@
 
 **Fix.** The catalog names the source's sequence for all serial columns of one counter, as PostgreSQL does after `LIKE`. That sequence lists `USAGE` for the roles that may insert into a trusted copy.
 
-**Cost.** As in PostgreSQL, a dump of only the copy lacks the sequence of its default.
+**Cost.** As in PostgreSQL, a dump of only the copy lacks the sequence of its default, and is restored without that default.
 
 **Open.** Identity columns are still separated. PostgreSQL gives each its own sequence, so the copy would have to appear as a column with a default, which loses `GENERATED ALWAYS`. That was not implemented.
 

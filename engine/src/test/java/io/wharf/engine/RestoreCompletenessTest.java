@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** RESTORE TABLE restores each part of the past table, keeps it at its safer value, or fails. */
@@ -87,13 +88,17 @@ class RestoreCompletenessTest extends AccessTestBase {
                 "CREATE TABLE parcels (id serial, item int)",
                 "CREATE TABLE parcels (id int GENERATED ALWAYS AS IDENTITY, item int)",
                 "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id int DEFAULT nextval('parcels_id_seq'), item int)",
+                "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id numeric(10) DEFAULT nextval('parcels_id_seq'), item int)",
+                "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id numeric DEFAULT nextval('parcels_id_seq'), item int)",
+                "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id float8 DEFAULT nextval('parcels_id_seq'), item int)",
+                "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id text DEFAULT nextval('parcels_id_seq'), item int)",
                 "CREATE SEQUENCE parcels_id_seq INCREMENT -3; CREATE TABLE parcels (id int DEFAULT nextval('parcels_id_seq'), item int)"
             })
     void generatorSkipsRestoredValuesAfterAReset(String createSql) {
         String insertSql = "INSERT INTO parcels (item) SELECT generate_series(1, %d)";
         local.execute(createSql);
         local.execute(insertSql.formatted(20));
-        String firstId = local.queryValue("SELECT id FROM parcels WHERE item = 1");
+        String firstId = local.queryValue("SELECT id::bigint FROM parcels WHERE item = 1");
         for (String resetSql : List.of(
                 "SELECT setval('parcels_id_seq', %s, false)".formatted(firstId),
                 "SELECT setval('parcels_id_seq', %s, false)".formatted(firstId),
@@ -133,6 +138,38 @@ class RestoreCompletenessTest extends AccessTestBase {
             assertThat(local.query("SELECT relname FROM pg_class WHERE relkind = 'S' AND relname LIKE 'parcels%'"))
                     .containsExactly("parcels_id_seq");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "int, '', 2147483647, 1",
+        "int, MAXVALUE 9999, 9999, 1",
+        "numeric(4), '', 9999, 1",
+        "numeric, '', 1e30, 1",
+        "varchar(4), '', 9999, 1",
+        "smallint, INCREMENT -1, -32768, -1",
+        "int, INCREMENT -1 MINVALUE -9999, -9999, -1"
+    })
+    void restoredMarkerDoesNotExhaustItsSequence(String type, String options, String markerId, int sign) {
+        local.execute("""
+                CREATE SEQUENCE ids %s; CREATE TABLE parcels (id %s DEFAULT nextval('ids'));
+                INSERT INTO parcels VALUES (%s), (%d)""".formatted(options, type, markerId, 20 * sign));
+        local.execute("SELECT setval('ids', %d)".formatted(10 * sign));
+        local.execute("RESTORE TABLE parcels TO VERSION AS OF " + readVersion());
+
+        assertThat(local.queryValue("INSERT INTO parcels DEFAULT VALUES RETURNING id::int"))
+                .isEqualTo(String.valueOf(21 * sign));
+    }
+
+    @Test
+    void sequenceDoesNotRepeatItsRestoredLastValue() {
+        local.execute("""
+                CREATE SEQUENCE ids MAXVALUE 3; CREATE TABLE parcels (id int DEFAULT nextval('ids'));
+                INSERT INTO parcels VALUES (1), (2), (3)""");
+        local.execute("SELECT setval('ids', 1)");
+        local.execute("RESTORE TABLE parcels TO VERSION AS OF " + readVersion());
+
+        local.expectError("INSERT INTO parcels DEFAULT VALUES", "2200H");
     }
 
     @Test

@@ -1,17 +1,31 @@
 package io.wharf.table;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.ColumnVector;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the largest or smallest value of an integer column. It skips the files whose statistics exclude a better value. */
+/** Finds the largest or smallest integer in a column of numbers or strings. It skips the files whose statistics exclude a better value. */
 public final class IntegerExtremes {
-    private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
+    private static final Set<TypeKind> SUPPORTED_KINDS = Set.of(
+            TypeKind.SMALLINT,
+            TypeKind.INTEGER,
+            TypeKind.BIGINT,
+            TypeKind.OID,
+            TypeKind.NUMERIC,
+            TypeKind.REAL,
+            TypeKind.DOUBLE,
+            TypeKind.TEXT,
+            TypeKind.VARCHAR,
+            TypeKind.CHAR,
+            TypeKind.NAME);
     private static final int BATCH_ROW_COUNT = 1 << 16;
 
     private IntegerExtremes() {}
@@ -20,7 +34,7 @@ public final class IntegerExtremes {
     public static OptionalLong findExtreme(
             TableSnapshot table, int columnId, boolean findsLargest, long minValue, long maxValue) {
         ColumnDefinition column = table.getDefinition().getColumnById(columnId);
-        if (!INTEGER_KINDS.contains(column.type().kind())) {
+        if (!SUPPORTED_KINDS.contains(column.type().kind())) {
             return OptionalLong.empty();
         }
         OptionalLong extreme = OptionalLong.empty();
@@ -29,9 +43,12 @@ public final class IntegerExtremes {
             ColumnStatistics statistics = data instanceof DataFile file && !file.inheritsColumn(column)
                     ? file.findStatistics(columnId)
                     : null;
-            if (statistics != null
-                    && (findsLargest ? statistics.upperBound() : statistics.lowerBound()) instanceof Long bound
-                    && !isBeyond(bound, extreme, findsLargest)) {
+            Long bound = statistics != null
+                            && (findsLargest ? statistics.upperBound() : statistics.lowerBound())
+                                    instanceof Number number
+                    ? convertToLong(number)
+                    : null;
+            if (bound != null && !isBeyond(bound, extreme, findsLargest)) {
                 continue;
             }
             for (int start = 0; start < data.getRowCount(); start += BATCH_ROW_COUNT) {
@@ -44,7 +61,8 @@ public final class IntegerExtremes {
                 ColumnVector values = RowReader.readPositions(data, List.of(column), positions)
                         .getColumn(0);
                 for (int index = 0; index < values.size(); index++) {
-                    if (values.getValue(index) instanceof Long value
+                    Long value = convertToLong(values.getValue(index));
+                    if (value != null
                             && value >= minValue
                             && value <= maxValue
                             && isBeyond(value, extreme, findsLargest)) {
@@ -54,6 +72,18 @@ public final class IntegerExtremes {
             }
         }
         return extreme;
+    }
+
+    /** Returns null unless {@code value} represents an integer in the range of a long. */
+    private static @Nullable Long convertToLong(@Nullable Object value) {
+        return switch (value) {
+            case Long integer -> integer;
+            case String text -> Longs.tryParse(text);
+            case BigDecimal decimal
+            when decimal.compareTo(BigDecimal.valueOf(decimal.longValue())) == 0 -> decimal.longValue();
+            case Double number when number == (double) number.longValue() -> number.longValue();
+            case null, default -> null;
+        };
     }
 
     private static boolean isBeyond(long value, OptionalLong extreme, boolean findsLargest) {

@@ -304,6 +304,22 @@ class DumpTest {
     }
 
     @Test
+    void cleanRestoreReplacesCopiesOfASerialColumn() {
+        Target wharf = wharfSource.createDatabase();
+        wharf.runClient("psql", "-Xc", """
+                CREATE TABLE orders (id serial PRIMARY KEY, x int); INSERT INTO orders (x) VALUES (1);
+                CREATE TABLE returns (LIKE orders INCLUDING ALL); CREATE TABLE archive CLONE returns""");
+        String file = directory.resolve(wharf.databaseName + ".clean").toString();
+        wharf.runClient("pg_dump", "--format=custom", "--file=" + file);
+
+        wharf.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", file);
+
+        assertThat(wharf.runClient("psql", "-XAtqc", """
+                INSERT INTO orders (x) VALUES (2); INSERT INTO returns (x) VALUES (3); INSERT INTO archive (x) VALUES (4);
+                SELECT count(DISTINCT id) FROM (TABLE orders UNION ALL TABLE returns UNION ALL TABLE archive) AS all_rows""")).isEqualTo("4\n");
+    }
+
+    @Test
     void returnBodyCallsARenamedFunction() {
         assertRestoredAnswer("""
                 CREATE FUNCTION old_name(x int) RETURNS int RETURN x + 1;

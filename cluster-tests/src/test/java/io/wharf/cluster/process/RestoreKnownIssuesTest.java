@@ -15,10 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Sequences that make pg_restore fail, or that RESTORE TABLE leaves at a wrong value. */
+/** Sequences that make pg_restore fail. */
 class RestoreKnownIssuesTest {
     private static final String NODE_ID = "ingest-0";
     private static TestCluster cluster;
@@ -34,7 +32,7 @@ class RestoreKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "cannot drop sequence returns_id_seq")
+    @KnownIssue(failurePattern = "_id_seq\" does not exist")
     void cleanRestoreReplacesACopyOfASerialColumn(@TempDir Path directory) throws SQLException {
         try (Connection connection = createDatabase("copies")) {
             TestCluster.executeSql(
@@ -46,48 +44,9 @@ class RestoreKnownIssuesTest {
         runClient("pg_restore", "--dbname=copies", "--clean", "--single-transaction", file);
     }
 
-    @ParameterizedTest
-    @CsvSource({"'', 2147483647", "MAXVALUE 9999, 9999"})
-    @KnownIssue(failurePattern = "integer out of range|reached its maximum value")
-    void restoredMarkerDoesNotExhaustItsSequence(String options, int markerId) throws SQLException {
-        try (Connection connection = createDatabase("marker_" + markerId)) {
-            TestCluster.executeSql(connection, """
-                    CREATE SEQUENCE ids %s; CREATE TABLE parcels (id int DEFAULT nextval('ids'));
-                    INSERT INTO parcels VALUES (%d)""".formatted(options, markerId));
-            TestCluster.executeSql(connection, "SELECT setval('ids', 10)");
-            TestCluster.executeSql(connection, "RESTORE TABLE parcels TO VERSION AS OF " + readVersion(connection));
-
-            assertThat(SubscriptionTestBase.readRows(connection, "INSERT INTO parcels DEFAULT VALUES RETURNING id"))
-                    .containsExactly("11");
-        }
-    }
-
-    @Test
-    @KnownIssue(failurePattern = "repeated ids")
-    void sequenceSkipsTheRestoredValuesOfANumericColumn() throws SQLException {
-        try (Connection connection = createDatabase("numeric_ids")) {
-            TestCluster.executeSql(
-                    connection, "CREATE SEQUENCE ids; CREATE TABLE parcels (id numeric(10) DEFAULT nextval('ids'))");
-            TestCluster.executeSql(connection, "INSERT INTO parcels DEFAULT VALUES");
-            String version = readVersion(connection);
-            TestCluster.executeSql(connection, "TRUNCATE parcels; SELECT setval('ids', 1, false)");
-            TestCluster.executeSql(connection, "RESTORE TABLE parcels TO VERSION AS OF " + version);
-            TestCluster.executeSql(connection, "INSERT INTO parcels DEFAULT VALUES");
-
-            assertThat(SubscriptionTestBase.readRows(connection, "SELECT count(DISTINCT id) FROM parcels"))
-                    .as("repeated ids")
-                    .containsExactly("2");
-        }
-    }
-
     private static Connection createDatabase(String name) throws SQLException {
         cluster.executeSql(NODE_ID, "CREATE DATABASE " + name);
         return cluster.openConnection(NODE_ID, name);
-    }
-
-    private static String readVersion(Connection connection) throws SQLException {
-        return SubscriptionTestBase.readRows(connection, "SELECT current_version FROM wharf_history")
-                .getFirst();
     }
 
     private static void runClient(String programName, String... arguments) {

@@ -1,5 +1,6 @@
 package io.wharf.engine.access;
 
+import com.google.common.collect.Range;
 import com.google.common.math.LongMath;
 import io.wharf.commit.Generators;
 import io.wharf.data.AccessKey;
@@ -8,12 +9,16 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Generator;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeKind;
 import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.system.RelationIndex;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.IntegerExtremes;
+import io.wharf.table.TableSnapshot;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Advances the generators of a restored table beyond its values, and beyond the generators that they replace. Like {@code nextval},
@@ -43,14 +48,7 @@ public record RestoredGenerators(
                 || pastSequence
                         .filter(earlier -> earlier.options().counterId() == generator.counterId())
                         .isEmpty()) {
-            // A value at the limit of its type is a marker, which would exhaust the generator.
-            long typeMax = Generator.getMaxValue(sequence.options().type());
-            IntegerExtremes.findExtreme(
-                            past.getTable(pastId),
-                            column.id(),
-                            generator.increment() > 0,
-                            Math.max(generator.minValue(), -typeMax),
-                            Math.min(generator.maxValue(), typeMax - 1))
+            findLastRestoredValue(generator, past.getTable(pastId), column)
                     .ifPresent(value -> generators.advanceBeyond(generator, value));
         }
         // A sequence that has existed beside another one is not replaced by it.
@@ -68,6 +66,41 @@ public record RestoredGenerators(
                 .map(this::readLastValue)
                 .filter(value -> value >= generator.minValue() && value <= generator.maxValue())
                 .ifPresent(value -> generators.advanceBeyond(generator, value));
+    }
+
+    /** A value at the limit of {@code generator} or {@code column} is a marker, and is ignored unless it follows the other values. */
+    private static OptionalLong findLastRestoredValue(
+            Generator generator, TableSnapshot table, ColumnDefinition column) {
+        Range<Long> columnRange = getIntegerRange(column.type());
+        long minValue = Math.max(generator.minValue(), columnRange.lowerEndpoint());
+        long maxValue = Math.min(generator.maxValue(), columnRange.upperEndpoint());
+        boolean ascends = generator.increment() > 0;
+        long limit = ascends ? maxValue : minValue;
+        OptionalLong extreme = IntegerExtremes.findExtreme(
+                table, column.id(), ascends, ascends ? minValue : minValue + 1, ascends ? maxValue - 1 : maxValue);
+        boolean reachesLimit = extreme.isPresent()
+                && extreme.getAsLong() + generator.increment() == limit
+                && IntegerExtremes.findExtreme(table, column.id(), ascends, limit, limit)
+                        .isPresent();
+        return reachesLimit ? OptionalLong.of(limit) : extreme;
+    }
+
+    /** Returns the range of the longs that fit {@code type}. */
+    private static Range<Long> getIntegerRange(SqlType type) {
+        Range<Long> fullRange = Range.closed(Long.MIN_VALUE, Long.MAX_VALUE);
+        return switch (type.kind()) {
+            case SMALLINT, INTEGER -> Range.closed(-Generator.getMaxValue(type) - 1, Generator.getMaxValue(type));
+            case NUMERIC, VARCHAR, CHAR -> {
+                int digitCount = Math.max(0, type.precision() - Math.max(0, type.scale()));
+                if (type.precision() == SqlType.UNSPECIFIED || digitCount > SqlType.MAX_SHORT_NUMERIC_PRECISION) {
+                    yield fullRange;
+                }
+                long maxValue = LongMath.pow(10, digitCount) - 1;
+                // In a string, the minus sign takes one character.
+                yield Range.closed(type.kind() == TypeKind.NUMERIC ? -maxValue : -maxValue / 10, maxValue);
+            }
+            default -> fullRange;
+        };
     }
 
     private long readLastValue(Generator generator) {

@@ -153,10 +153,12 @@ final class DependencyRows {
     }
 
     private void addSequences(ObjectAddress dependent, List<Long> sequenceIds) {
-        sequenceIds.forEach(id -> RelationIndex.of(catalog)
-                .findSequence(id)
-                .map(RelationIndex.of(catalog)::getDisplayedSequence)
-                .ifPresent(sequence -> addRow(dependent, getRelationAddress(sequence), NORMAL)));
+        RelationIndex relations = RelationIndex.of(catalog);
+        // The text of dependent names the displayed sequence, but DROP SEQUENCE checks the stored reference.
+        sequenceIds.stream()
+                .flatMap(id -> relations.findSequence(id).stream())
+                .flatMap(sequence -> Stream.of(sequence, relations.getDisplayedSequence(sequence)))
+                .forEach(sequence -> addRow(dependent, getRelationAddress(sequence), NORMAL));
     }
 
     private void addCheck(TableDefinition table, CheckConstraint check) {
