@@ -6,6 +6,8 @@
 
 **Cause:** Since [the fix of later large values](later-large-value.md), `ChangeApplier` reads the value again at each update of such a row. Each read moves the minimum commit position of `FetchedValues` to the publisher's current one, and only a commit forgets the row.
 
-**Still open.** No fix has been tried. An update that keeps its key may need no new read.
+**Fix:** An update that keeps the key of a completed row causes no new read. Each row has its own minimum commit position, which ends when the row is deleted, is sent whole, or gets the update of the transaction whose value was read.
 
-**Test:** `SubscriptionKnownIssuesTest.commitsWhileARowThatEnteredTheRowFilterIsUpdated`.
+**Remaining limit:** Each change of such a row's key still needs a read, so a key that changes faster than the stream follows can delay the commit.
+
+**Test:** `SubscriptionIntegrityTest.commitsWhileARowThatEnteredTheRowFilterIsUpdated`.

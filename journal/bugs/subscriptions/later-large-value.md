@@ -6,7 +6,7 @@
 
 **Cause:** The publisher sends such an update as an insert without that value. Wharf read the current one, and committed it with the earlier transaction.
 
-**Fix:** `FetchedValues` delays the commit until the stream has reached the publisher's position at the read, unless the row's `xmin` is the same transaction. Each later update of such a row reads the value again under its new key.
+**Fix:** `FetchedValues` delays the commit until the stream has reached the publisher's position at the read, unless the row's `xmin` is the same transaction. Each later change of such a row's key reads the value again.
 A row without a value is left out, and a later change deletes or completes it. The error remains if none does, as when deletes are not published.
 
 A stream that had to end earlier, at the snapshot of a copy or at a change of publications, still committed there. A copy now reads on to that position, and a switch is repeated in the single commit of a copy without tables.

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.wharf.cluster.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -39,6 +40,33 @@ class PublicationSwitchTest extends SubscriptionTestBase {
     @AfterEach
     void disableSubscription() throws SQLException {
         alterSubscription("DISABLE");
+    }
+
+    @Test
+    void reconnectsAfterATransactionThatWasOpenWhileItsPublicationChanged() throws Exception {
+        alterSubscription("ENABLE");
+        awaitMarker();
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1001)");
+            executeOnSource("ALTER PUBLICATION changes SET TABLE markers, orders");
+            executeOnSource("INSERT INTO orders VALUES (1002)");
+            awaitSameRows("TABLE orders");
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        // The connection must end before the next status message confirms the commit.
+        await().atMost(TIMEOUT)
+                .pollInterval(Duration.ofMillis(5))
+                .until(() -> readRows(target, "TABLE orders").contains("1001"));
+        executeOnSource(
+                "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE database = current_database()");
+        executeOnSource("INSERT INTO markers VALUES (0)");
+
+        String errorQuery = "SELECT last_error FROM pg_stat_subscription WHERE last_error IS NOT NULL";
+        await().atMost(TIMEOUT)
+                .until(() -> readRows(target, errorQuery).toString().contains("55000")
+                        || readRows(target, "TABLE markers").contains("0"));
+        assertThat(readRows(target, errorQuery).toString()).doesNotContain("55000");
+        awaitSameRows("TABLE orders");
     }
 
     @Test

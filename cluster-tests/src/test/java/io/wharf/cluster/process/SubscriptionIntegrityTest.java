@@ -8,6 +8,7 @@ import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
@@ -388,6 +389,52 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
                         || readRows(target, "TABLE markers").contains("0"));
 
         assertThat(readRows(target, errorQuery)).isEmpty();
+    }
+
+    @Test
+    void commitsWhileARowThatEnteredTheRowFilterIsUpdated() throws SQLException {
+        executeOnBoth("""
+                CREATE TABLE orders (id int, tenant int, progress int, note text, PRIMARY KEY (id, tenant));
+                CREATE TABLE markers (id int)""");
+        executeOnSource("""
+                ALTER TABLE orders ALTER note SET STORAGE EXTERNAL; INSERT INTO orders VALUES (1, 1, 0, repeat('x', 9000));
+                CREATE TABLE unpublished (id int)""");
+        createSubscription("TABLE markers, orders WHERE (tenant > 1)");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource("UPDATE orders SET progress = 1; INSERT INTO markers VALUES (0)");
+        alterSubscription("ENABLE");
+
+        await("no commit during the updates")
+                .atMost(Duration.ofSeconds(20))
+                .pollInterval(Duration.ofMillis(1))
+                .until(() -> {
+                    executeOnSource("UPDATE orders SET progress = progress + 1");
+                    for (int index = 0; index < 20; index++) {
+                        executeOnSource("INSERT INTO unpublished SELECT 1 FROM pg_sleep(0.001)");
+                    }
+                    return readRows(target, "TABLE markers").contains("0");
+                });
+        awaitSameRows("SELECT id, progress, md5(note) FROM orders");
+    }
+
+    @Test
+    void stopsIfThePublisherReturnsToABackupAndChangesItsPublication() throws Exception {
+        subscribeToOrders("id int");
+        restartPublisher("cp -a data backup");
+        executeOnSource(
+                "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000)); INSERT INTO orders VALUES (1)");
+        awaitSameRows("TABLE orders");
+        alterSubscription("DISABLE");
+        restartPublisher("rm -r data && mv backup data");
+        executeOnSource("ALTER PUBLICATION changes SET (publish = 'insert')");
+        executeOnSource(
+                "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 5000000)); INSERT INTO orders VALUES (2)");
+        alterSubscription("ENABLE");
+        awaitError("has returned");
+        assertThat(readRows(target, "TABLE orders")).containsExactly("1");
     }
 
     /** Leaves the subscription disabled. The rows 1 and 2 have large values, and are outside the filter. */

@@ -37,6 +37,10 @@ record ChangeApplier(
     }
 
     private void addChange(TableChanges changes, ChangeDecoder.RowChange change) {
+        if (fetchedValues.retainRow(change)) {
+            changes.addChange(change);
+            return;
+        }
         List<@Nullable String> oldRow = change.oldRow();
         List<@Nullable String> newRow = change.newRow();
         boolean lacksOldValues = oldRow == null || fetchedValues.removeRow(change.relation(), oldRow);

@@ -46,6 +46,7 @@ final class ChangeReader {
     private final Set<Map.Entry<Integer, TableName>> reportedNames = new HashSet<>();
     private final Bounds bounds;
     private final StreamHistory appliedHistory;
+    private final boolean isRepetitionOptional;
     private StreamHistory history;
     private ChangeDecoder.@Nullable Begin transaction;
     private long sentPosition;
@@ -55,13 +56,19 @@ final class ChangeReader {
     private boolean expectsRepetition;
     private boolean isPublisherReverted;
 
-    /** {@code stream} starts at the check position of {@code history}. */
-    ChangeReader(ReplicationStream stream, List<Subscription.Table> tables, StreamHistory history, Bounds bounds) {
+    /** {@code stream} starts at the check position of {@code history}. If {@code isRepetitionOptional}, it may omit the last applied transaction. */
+    ChangeReader(
+            ReplicationStream stream,
+            List<Subscription.Table> tables,
+            StreamHistory history,
+            Bounds bounds,
+            boolean isRepetitionOptional) {
         this.stream = stream;
         this.tablesByOid = Maps.uniqueIndex(tables, Subscription.Table::publisherOid);
         this.appliedHistory = history;
         this.history = history;
         this.bounds = bounds;
+        this.isRepetitionOptional = isRepetitionOptional;
         this.expectsRepetition = history.commitMicros() != 0;
     }
 
@@ -201,7 +208,7 @@ final class ChangeReader {
     }
 
     private void advanceSentPosition(long position) {
-        requireSameHistory(!expectsRepetition || position < appliedHistory.position());
+        requireSameHistory(!expectsRepetition || isRepetitionOptional || position < appliedHistory.position());
         sentPosition = Math.max(sentPosition, position);
     }
 

@@ -14,21 +14,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the rows that an update moves into a row filter. They arrive as inserts without the large values that the update has not
- * changed, and the publisher only has the current values. Those are right once the stream has reached the time of their read, so no
- * commit is allowed until then. One thread at a time uses it.
+ * changed, and the publisher only has the current values. Those are right once the stream has reached the time of their read, or
+ * the transaction that wrote them, so no commit is allowed until then while the row exists. One thread at a time uses it.
  */
 final class FetchedValues {
     private record RowKey(int oid, List<@Nullable String> values) {}
 
     private record AbsentValue(TableName table, String columnName) {}
 
+    /** {@code position} follows the read. {@code transactionId} has written the row that was read, or is 0 if there was none. */
+    private record PendingRead(long position, int transactionId) {}
+
     private final PublisherCatalog publisher;
     /** The rows that were completed since the last commit, or could not be. */
     private final Set<RowKey> keys = new HashSet<>();
     /** The rows that are not inserted. A later change must delete them, or supply the value. */
     private final Map<RowKey, AbsentValue> absentValues = new HashMap<>();
-
-    private long minCommitPosition;
+    /** The reads that may have seen a later state than the applied one. */
+    private final Map<RowKey, PendingRead> pendingReads = new HashMap<>();
 
     FetchedValues(PublisherCatalog publisher) {
         this.publisher = publisher;
@@ -36,7 +39,28 @@ final class FetchedValues {
 
     /** Returns the position that the stream must reach before the next commit. */
     long getMinCommitPosition() {
-        return minCommitPosition;
+        return pendingReads.values().stream()
+                .mapToLong(PendingRead::position)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether {@code change} updates a completed row without changing its key, so that the earlier read still applies to it. */
+    boolean retainRow(ChangeDecoder.RowChange change) {
+        List<@Nullable String> oldRow = change.oldRow();
+        List<@Nullable String> newRow = change.newRow();
+        if (keys.isEmpty() || oldRow == null || newRow == null || !newRow.contains(ChangeDecoder.UNCHANGED)) {
+            return false;
+        }
+        RowKey key = createKey(change.relation(), oldRow);
+        if (!keys.contains(key) || absentValues.containsKey(key) || !key.equals(createKey(change.relation(), newRow))) {
+            return false;
+        }
+        PendingRead read = pendingReads.get(key);
+        if (read != null && read.transactionId() == change.transactionId()) {
+            pendingReads.remove(key);
+        }
+        return true;
     }
 
     /** Returns whether {@code oldRow} had fetched values. Its key may have belonged to another row at the time of their read. */
@@ -46,12 +70,14 @@ final class FetchedValues {
         }
         RowKey key = createKey(relation, oldRow);
         absentValues.remove(key);
+        pendingReads.remove(key);
         return keys.remove(key);
     }
 
     void removeTable(int oid) {
         keys.removeIf(key -> key.oid() == oid);
         absentValues.keySet().removeIf(key -> key.oid() == oid);
+        pendingReads.keySet().removeIf(key -> key.oid() == oid);
     }
 
     /** Returns the new row of {@code change} with all values, or empty if the publisher no longer has one of them. */
@@ -63,6 +89,7 @@ final class FetchedValues {
         List<@Nullable String> row = new ArrayList<>(sentRow);
         long sizeBytes = 0;
         boolean mayBeLater = false;
+        int transactionId = 0;
         for (int index = 0; index < row.size(); index++) {
             if (!ChangeDecoder.UNCHANGED.equals(row.get(index))) {
                 continue;
@@ -72,7 +99,7 @@ final class FetchedValues {
                 absentValues.put(
                         key,
                         new AbsentValue(relation.name(), relation.columnNames().get(index)));
-                minCommitPosition = publisher.readInsertPosition();
+                pendingReads.put(key, new PendingRead(publisher.readInsertPosition(), 0));
                 return Optional.empty();
             }
             sizeBytes += value.get().text().length();
@@ -80,10 +107,11 @@ final class FetchedValues {
                 throw MessageInput.createSizeError(relation.name(), Math.toIntExact(sizeBytes));
             }
             row.set(index, value.get().text());
-            mayBeLater |= value.get().transactionId() != change.transactionId();
+            transactionId = value.get().transactionId();
+            mayBeLater |= transactionId != change.transactionId();
         }
         if (mayBeLater) {
-            minCommitPosition = publisher.readInsertPosition();
+            pendingReads.put(key, new PendingRead(publisher.readInsertPosition(), transactionId));
         }
         return Optional.of(row);
     }
@@ -99,6 +127,7 @@ final class FetchedValues {
                     .withHint("Use REPLICA IDENTITY FULL on the publisher, and copy the table again.");
         }
         keys.clear();
+        pendingReads.clear();
     }
 
     private static RowKey createKey(ChangeDecoder.Relation relation, List<@Nullable String> row) {

@@ -156,6 +156,14 @@ final class Publisher implements AutoCloseable {
         return false;
     }
 
+    /** Returns whether the server started before its time {@code epochMicros} and has never replayed a log. A restore or a failover makes it false. */
+    boolean hasRunSince(long epochMicros) throws SQLException {
+        return !runSql(
+                        "SELECT 1 WHERE extract(epoch FROM pg_postmaster_start_time()) * 1000000 < ?::bigint AND pg_last_wal_replay_lsn() IS NULL",
+                        Long.toString(epochMicros))
+                .isEmpty();
+    }
+
     /** Returns whether a stream skips a publication that does not exist at a change's position, instead of failing. */
     boolean skipsAbsentPublications() throws SQLException {
         return connection.getMetaData().getDatabaseMajorVersion() >= SKIPPED_PUBLICATIONS_MAJOR_VERSION;

@@ -311,8 +311,16 @@ final class SubscriptionRun implements AutoCloseable {
         StreamHistory start = history.publicationNames().equals(publicationNames)
                 ? history
                 : StreamHistory.createEmpty(history.systemId(), publicationNames, history.position());
+        // The publisher caches publications, so a new stream may omit a transaction that was open while they changed.
+        boolean isRepetitionOptional = start.commitMicros() != 0
+                && source.hasRunSince(start.commitMicros())
+                && source.hasRecentPublication(publicationNames);
         reader = new ChangeReader(
-                source.openStream(entry, publicationNames, start.checkPosition()), definition.tables(), start, bounds);
+                source.openStream(entry, publicationNames, start.checkPosition()),
+                definition.tables(),
+                start,
+                bounds,
+                isRepetitionOptional);
         return reader;
     }
 
