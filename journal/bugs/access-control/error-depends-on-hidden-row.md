@@ -26,3 +26,6 @@ So can any row if a literal unit or time zone is invalid, which makes the view o
 A policy that casts a setting costs one further query for each statement, and an uncorrelated subquery that can fail runs twice.
 
 **Test.** `ViewErrorTest` for the errors, and `PolicySearchTest` for the searches. `QueryKnownIssuesTest.errorOfAViewsDateAtTheEndOfItsRangeDoesNotDependOnTheReadersCondition` shows the limit, and is expected to fail.
+
+**Still open.** A model-run tester of the fixes showed three more: `extract` or `date_part` of an infinite date, a `sum` of `numeric(38, 0)` that overflows on the general executor, and a window's `RANGE` offset that overflows.
+`BarrierAnalysis` counts all three as unable to fail. No fix was tried. `UserObjectKnownIssuesTest` is expected to fail for the first two.

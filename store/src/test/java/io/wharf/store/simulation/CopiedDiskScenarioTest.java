@@ -66,6 +66,7 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         faults.startNode(0);
         advanceTime(Duration.ofSeconds(5));
         assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
+        assertThat(nodes.get(1).isUp()).isEqualTo(witnessCount > 0);
         assertOriginalSurvives(0);
     }
 
