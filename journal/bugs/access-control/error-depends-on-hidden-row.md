@@ -19,13 +19,19 @@ that may not read the hidden rows. Treating a failing row as hidden was rejected
 **Failed attempt.** The first fix fenced a list of operations: conversions, division and integer or float arithmetic. JSON casts, table functions, `substring`, `LIKE`, `make_date`, numeric overflow and regular expressions still identified a hidden row.
 It also made key lookups scan, 100 ms instead of 1 ms on 600,000 rows, if `CASE` or `AND` guarded the cast of a setting, or if the reader's string expression read two relations.
 
-**Limit.** Operations that fail only `AT_RANGE_LIMITS` get no fence, since each comparison of a `date` or `timestamp` with `now()` has one. A date after the year 294276 or a timestamp near it can still identify its row.
-So can any row if a literal unit or time zone is invalid, which makes the view or policy fail for everyone.
+**Second fix.** A model-run tester of the fixes found operations that counted as safe: those that fail `AT_RANGE_LIMITS`, such as `extract` of an infinite date or an invalid literal unit, a `sum` of `numeric(38)`,
+and a `RANGE` offset. A model-run developer then compared lookups of extreme hidden rows in about 200 views, and found more: a negative `LIMIT`, an aggregate of an inner view or a `WITH` table, and columns that `ColumnDeferral` does not move above a join.
+
+- Only the mode `NEVER` counts as safe. Every kind of plan node is classified, a sum is safe up to 24 digits, and a frame only with constant counts of rows.
+- The analysis enters nested barriers and common tables. A column below a removal counts as a condition unless it is deferred.
+- A fence for every date operation would make each policy with `due > now()` scan. So `DateRangeChecks` traces the operand to table columns. Each execution evaluates the operation at 1000 BC and at the year 99999,
+  and searches those columns for a value outside that range. The fences apply if that fails or finds one, or if the operand cannot be traced. Neither check depends on the reader's conditions.
+
+**Limit.** The analysis assumes that a column of up to 2,000 nodes is deferred, although `ProjectionSplitter` applies that limit after inlining other columns. Exhaustion of memory or time is not classified.
 
 **Cost.** A fenced key lookup is a scan: 0.7 s instead of 1 ms on 2 million rows. It also fails where PostgreSQL's lookup skips the failing row. A function without a failure rule causes a fence even if it cannot fail.
 A policy that casts a setting costs one further query for each statement, and an uncorrelated subquery that can fail runs twice.
+A date operation costs two searches for each column and statement. On 2 million rows, a view with two such columns answered a warm key lookup in 1.5 to 7 ms, and before in 1.5 to 5 ms, on a busy machine; the first lookup took 0.9 s instead of 0.2 s, since it loads the columns.
+A view is fenced if it joins or filters an inner view with a fallible aggregate or scalar subquery, even if the reader omits that column.
 
-**Test.** `ViewErrorTest` for the errors, and `PolicySearchTest` for the searches. `QueryKnownIssuesTest.errorOfAViewsDateAtTheEndOfItsRangeDoesNotDependOnTheReadersCondition` shows the limit, and is expected to fail.
-
-**Still open.** A model-run tester of the fixes showed three more: `extract` or `date_part` of an infinite date, a `sum` of `numeric(38, 0)` that overflows on the general executor, and a window's `RANGE` offset that overflows.
-`BarrierAnalysis` counts all three as unable to fail. No fix was tried. `UserObjectKnownIssuesTest` is expected to fail for the first two.
+**Test.** `ViewErrorTest` and `ExtremeHiddenRowTest` for the errors, and `PolicySearchTest` for the searches. `TotalFunctionTest` runs every leakproof call and cast on the extreme values of its types, and shows that the date operations fail only at the ends of their range.

@@ -107,6 +107,17 @@ class PolicySearchTest extends AccessTestBase {
     }
 
     @Test
+    void dateConditionHasAFenceOnlyWhileADateCanFailIt() {
+        local.execute("CREATE POLICY own ON shipments USING (tenant = 1 AND due + interval '1 day' > now())");
+        local.execute("UPDATE shipments SET due = 'infinity' WHERE id = 7");
+        assertThat(first.query("SELECT name FROM shipments WHERE id = 6")).containsExactly("n6");
+        assertThat(fences).isEmpty();
+        local.execute("UPDATE shipments SET due = '200000-01-01' WHERE id = 7");
+        assertThat(first.query("SELECT name FROM shipments WHERE id = 6")).containsExactly("n6");
+        assertThat(fences).isNotEmpty();
+    }
+
+    @Test
     void falliblePolicyHasAFenceWithoutTheKeySearch() {
         local.execute("CREATE POLICY own ON shipments USING (substring(name, 2)::int = 6)");
         assertThat(first.query("SELECT name FROM shipments WHERE id = 6 AND repeat(name, 1000) <> ''"))

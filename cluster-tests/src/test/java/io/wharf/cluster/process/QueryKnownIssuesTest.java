@@ -218,26 +218,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "datetime field overflow")
-    void errorOfAViewsDateAtTheEndOfItsRangeDoesNotDependOnTheReadersCondition() throws SQLException {
-        try (Connection connection = cluster.openConnection("ingest-0");
-                Statement statement = connection.createStatement()) {
-            statement.execute("CREATE ROLE prober");
-            statement.execute("""
-                    CREATE TABLE routes (id int PRIMARY KEY, due date); INSERT INTO routes VALUES (1, '300000-01-01'), (2, '2020-01-01');
-                    CREATE VIEW matched AS SELECT id FROM routes WHERE due + interval '1 day' > now(); GRANT SELECT ON matched TO prober""");
-            statement.execute("SET ROLE prober");
-            try {
-                statement.execute("SELECT id FROM matched WHERE id = 3");
-            } catch (SQLException _) {
-                // An error for a key that no row has tells nothing about the hidden row.
-                return;
-            }
-            statement.execute("SELECT id FROM matched WHERE id = 1");
-        }
-    }
-
-    @Test
     @KnownIssue(failurePattern = "cannot affect row a second time")
     void upsertInsertsAGeneratedKeyThatAnEarlierSourceRowHasChanged() throws SQLException {
         cluster.executeSql("ingest-0", """

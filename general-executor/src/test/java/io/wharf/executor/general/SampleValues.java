@@ -15,9 +15,33 @@ final class SampleValues {
 
     /** Returns boxed values of {@code type}, and NULL. */
     static List<Object> listValues(SqlType type) {
+        return parseValues(listTexts(type), type);
+    }
+
+    /** As {@link #listValues}, with the values at the limits of the type's range. */
+    static List<Object> listExtremeValues(SqlType type) {
+        String texts = switch (type.kind()) {
+            case REAL, DOUBLE -> "1e-45;5e-324;1.7976931348623157e308";
+            case NUMERIC -> "1e900;-1e900;1e-900;999999999999999999.99999999999999999999;" + "9".repeat(38);
+            case DATE -> "4714-11-24 BC;1000-01-01 BC;99999-01-01;294246-12-31;5874897-12-31";
+            case TIME -> "24:00";
+            case TIMESTAMP, TIMESTAMPTZ -> "4714-11-24 BC;1000-01-01 BC;2021-03-14 02:30;99999-01-01;294246-12-31";
+            case INTERVAL ->
+                "100 years;178000000 years 2147483647 days 2562047788 hours;-178000000 years -2147483648 days -2562047788 hours";
+            case JSON, JSONB -> "1e900";
+            default -> "";
+        };
+        List<String> allTexts = new ArrayList<>(listTexts(type));
+        if (!texts.isEmpty()) {
+            allTexts.addAll(List.of(texts.split(";", -1)));
+        }
+        return parseValues(allTexts, type);
+    }
+
+    private static List<Object> parseValues(List<String> texts, SqlType type) {
         List<Object> values = new ArrayList<>();
         values.add(null);
-        for (String text : listTexts(type)) {
+        for (String text : texts) {
             try {
                 values.add(Casts.castValue(text, SqlType.TEXT, type, CastContext.EXPLICIT, ZoneOffset.UTC));
             } catch (WharfException outOfRange) {

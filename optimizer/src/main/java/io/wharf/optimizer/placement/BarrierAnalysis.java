@@ -1,10 +1,12 @@
 package io.wharf.optimizer.placement;
 
+import com.google.common.collect.Streams;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.optimizer.rewrite.LiveSymbols;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FailureMode;
 import io.wharf.sql.function.FailureRule;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.function.Volatility;
@@ -16,6 +18,7 @@ import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -24,9 +27,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Finds the errors that one barrier may raise on a hidden row, apart from those of nested barriers. An operation on a column counts as
+ * Finds the errors that one barrier may raise on a hidden row, apart from those in the conditions of nested barriers. An operation on a column counts as
  * failing unless it is known not to.
  */
 final class BarrierAnalysis {
@@ -54,17 +58,22 @@ final class BarrierAnalysis {
 
     private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
 
+    /** A sum has 38 digits, so it overflows only after 10^14 values of this precision. */
+    private static final int MAX_SUMMAND_PRECISION = 24;
+
     private final Set<Symbol> conditionSymbols;
 
     /** The symbols that a grouping, a window or a sort reads before a row is removed. */
     private final Set<Symbol> earlySymbols = new HashSet<>();
 
     private final Set<Expression> fallibleConstants = new LinkedHashSet<>();
+    private final DateRangeChecks dateRanges;
     private boolean failsOnValues;
 
     BarrierAnalysis(Plan.SecurityBarrier barrier) {
         conditionSymbols = LiveSymbols.findConditionSymbols(barrier.input());
-        visitNode(barrier.input(), false);
+        dateRanges = new DateRangeChecks(barrier.input());
+        visitNode(barrier.input(), false, false);
     }
 
     /** Returns whether the barrier can fail on some rows although none of {@link #getFallibleConstants} fails. */
@@ -77,22 +86,86 @@ final class BarrierAnalysis {
         return fallibleConstants;
     }
 
-    private void visitNode(Plan node, boolean mayBeRemoved) {
-        if (node instanceof Plan.SecurityBarrier) {
+    /** Returns the conditions that {@link DateRangeChecks#getOutlierSearches} describes. */
+    Set<Expression> getOutlierSearches() {
+        return dateRanges.getOutlierSearches();
+    }
+
+    /**
+     * @param mayBeRemoved whether a node above {@code node}, and below the barrier, may remove its rows
+     * @param isNested whether {@code node} is below a nested barrier, whose own analysis covers the nodes that remove rows
+     */
+    private void visitNode(Plan node, boolean mayBeRemoved, boolean isNested) {
+        boolean removesRows = BarrierFences.removesRows(node);
+        if (node instanceof Plan.SecurityBarrier(Plan input)) {
+            if (mayBeRemoved) {
+                visitNode(input, true, true);
+            }
+            return;
+        } else if (node instanceof Plan.With with) {
+            // Any scan of a common table may be below a removal.
+            visitNode(with.input(), mayBeRemoved, isNested);
+            for (Plan.CommonTable table : with.tables().reversed()) {
+                addEarlyOutputs(table, with);
+                visitNode(table.query(), true, isNested);
+            }
             return;
         } else if (node instanceof Plan.Project project) {
-            for (Plan.Assignment assignment : project.assignments()) {
-                if (conditionSymbols.contains(assignment.symbol()) || earlySymbols.contains(assignment.symbol())) {
-                    earlySymbols.addAll(Expressions.getReferencedSymbols(assignment.expression()));
-                    visitExpression(assignment.expression(), List.of());
-                }
-            }
-        } else if (mayBeRemoved || BarrierFences.removesRows(node)) {
+            project.assignments().forEach(assignment -> visitAssignment(assignment, mayBeRemoved));
+        } else if (removesRows ? !isNested : mayBeRemoved) {
             listExpressions(node).forEach(expression -> visitExpression(expression, List.of()));
             earlySymbols.addAll(Plans.getReferencedSymbols(node));
             failsOnValues |= canOperatorFail(node);
+            if (node instanceof Plan.Window || node instanceof Plan.SetOperation) {
+                addEarlyInputs(node);
+            }
         }
-        Plans.getInputs(node).forEach(input -> visitNode(input, mayBeRemoved || BarrierFences.removesRows(node)));
+        Plans.getInputs(node).forEach(input -> visitNode(input, mayBeRemoved || removesRows, isNested));
+    }
+
+    /** {@link ColumnDeferral} moves no column above a window, or above a set operation other than UNION ALL. */
+    private void addEarlyInputs(Plan node) {
+        for (Plan input : Plans.getInputs(node)) {
+            for (int index = 0; index < input.outputs().size(); index++) {
+                if (!(node instanceof Plan.SetOperation union && UnionDeferral.isUnionAll(union))
+                        || earlySymbols.contains(node.outputs().get(index))) {
+                    earlySymbols.add(input.outputs().get(index));
+                }
+            }
+        }
+    }
+
+    /** Adds the outputs of {@code table} that one of its scans in {@code with} reads early. A recursive table defers none. */
+    private void addEarlyOutputs(Plan.CommonTable table, Plan.With with) {
+        Plans.forEachNode(with, node -> {
+            if (node instanceof Plan.CommonTableScan scan && scan.id() == table.id()) {
+                Streams.forEachPair(scan.outputs().stream(), table.query().outputs().stream(), (output, source) -> {
+                    if (table.recursive() || earlySymbols.contains(output)) {
+                        earlySymbols.add(source);
+                    }
+                });
+            }
+        });
+    }
+
+    private void visitAssignment(Plan.Assignment assignment, boolean mayBeRemoved) {
+        Expression value = assignment.expression();
+        if (conditionSymbols.contains(assignment.symbol())
+                || earlySymbols.contains(assignment.symbol())
+                || (mayBeRemoved && !isDeferrable(value))) {
+            earlySymbols.addAll(Expressions.getReferencedSymbols(value));
+            visitExpression(value, List.of());
+        } else if (mayBeRemoved && !Fallibility.canFail(value)) {
+            // The column is not deferred, although it may fail at the range limits.
+            visitExpression(value, List.of());
+        }
+    }
+
+    /** Returns whether {@link ColumnDeferral} computes {@code value} only for the remaining rows, if it can fail. */
+    private static boolean isDeferrable(Expression value) {
+        return Expressions.isRepeatable(value)
+                && !Expressions.getReferencedSymbols(value).isEmpty()
+                && Expressions.countNodes(value) <= ProjectionSplitter.MAX_INLINED_NODE_COUNT;
     }
 
     /** Includes the calls that compute the rows of a table function. A series of integers without a step cannot fail. */
@@ -111,19 +184,47 @@ final class BarrierAnalysis {
         return switch (node) {
             case Plan.Aggregate aggregate ->
                 aggregate.calls().stream().anyMatch(call -> canAggregateFail(call.function()));
-            case Plan.Window window -> window.calls().stream().anyMatch(call -> canAggregateFail(call.function()));
-            case Plan.Limit limit ->
-                !(LosslessCasts.stripCasts(limit.count()) instanceof Expression.Constant
-                        && LosslessCasts.stripCasts(limit.offset()) instanceof Expression.Constant);
-            default -> false;
+            case Plan.Window window ->
+                window.calls().stream()
+                        .anyMatch(call -> canAggregateFail(call.function()) || canFrameFail(call.frame()));
+            case Plan.Limit limit -> !(isValidCount(limit.count()) && isValidCount(limit.offset()));
+            case Plan.TableScan _,
+                    Plan.InputRelation _,
+                    Plan.Values _,
+                    Plan.TableFunction _,
+                    Plan.Filter _,
+                    Plan.SecurityBarrier _,
+                    Plan.Project _,
+                    Plan.Join _,
+                    Plan.Sort _,
+                    Plan.DistinctOn _,
+                    Plan.SetOperation _,
+                    Plan.With _,
+                    Plan.CommonTableScan _ -> false;
         };
+    }
+
+    private static boolean isValidCount(Expression count) {
+        return LosslessCasts.stripCasts(count) instanceof Expression.Constant(var _, Object value)
+                && (value == null || (value instanceof Long number && number >= 0));
+    }
+
+    /** An offset of RANGE is added to the sort key. */
+    private static boolean canFrameFail(WindowCall.Frame frame) {
+        return Stream.of(frame.start(), frame.end())
+                .flatMap(bound -> Stream.ofNullable(bound.offset()))
+                .anyMatch(offset -> frame.unit() == WindowCall.FrameUnit.RANGE
+                        || !(LosslessCasts.stripCasts(offset) instanceof Expression.Constant(var _, Long rowCount)
+                                && rowCount >= 0));
     }
 
     private static boolean canAggregateFail(AggregateFunction function) {
         if (function.name().equals("sum") || function.name().equals("avg")) {
             SqlType type = function.argumentTypes().getFirst();
             return !INTEGER_KINDS.contains(type.kind())
-                    && !(type.kind() == TypeKind.NUMERIC && type.precision() != SqlType.UNSPECIFIED);
+                    && !(type.kind() == TypeKind.NUMERIC
+                            && type.precision() != SqlType.UNSPECIFIED
+                            && type.precision() <= MAX_SUMMAND_PRECISION);
         }
         return !INFALLIBLE_AGGREGATE_NAMES.contains(function.name());
     }
@@ -141,6 +242,9 @@ final class BarrierAnalysis {
                 && Fallibility.isFallibleNode(call)
                 && isRowIndependent(call.arguments().getLast())) {
             addFallibleConstant(createEscapeCheck(call.arguments().getLast()), skipConditions);
+        } else if (Fallibility.getNodeMode(expression) == FailureMode.AT_RANGE_LIMITS) {
+            failsOnValues |=
+                    !dateRanges.addChecks(expression, constant -> addFallibleConstant(constant, skipConditions));
         } else {
             failsOnValues |= canNodeFail(expression);
         }
@@ -160,7 +264,7 @@ final class BarrierAnalysis {
             if (!(expression instanceof Expression.Exists)) {
                 earlySymbols.addAll(subquery.outputs());
             }
-            visitNode(subquery, true);
+            visitNode(subquery, true, false);
         }
     }
 
@@ -274,7 +378,7 @@ final class BarrierAnalysis {
     }
 
     private static boolean canNodeFail(Expression node) {
-        return Fallibility.isFallibleNode(node)
+        return Fallibility.getNodeMode(node) != FailureMode.NEVER
                 && !(node instanceof Expression.ScalarSubquery subquery && selectsOneKey(subquery.query()));
     }
 

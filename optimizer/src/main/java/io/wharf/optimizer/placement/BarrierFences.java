@@ -1,5 +1,6 @@
 package io.wharf.optimizer.placement;
 
+import com.google.common.collect.Streams;
 import io.wharf.data.SqlType;
 import io.wharf.data.ValueSizes;
 import io.wharf.data.vector.RowBatch;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a {@link Plan.SecurityBarrier} into an optimization fence, whose whole input is computed before any condition or limit above it.
@@ -48,6 +49,9 @@ public final class BarrierFences {
     /** The parts of the barriers' conditions that read no column and can fail, such as the cast of a setting. */
     private final Set<Expression> fallibleConstants = new LinkedHashSet<>();
 
+    /** The conditions that a table has a date on which an operation below a barrier may fail. */
+    private final Set<Expression> outlierSearches = new LinkedHashSet<>();
+
     private final ComputedValueSizes valueSizes;
 
     public BarrierFences(Plan plan) {
@@ -60,6 +64,9 @@ public final class BarrierFences {
             }
         });
         barriers.forEach(barrier -> fallibleConstants.addAll(barrier.getFallibleConstants()));
+        barriers.stream()
+                .filter(barrier -> !barrier.failsOnValues())
+                .forEach(barrier -> outlierSearches.addAll(barrier.getOutlierSearches()));
         if (valueSizes.combinesRelations() && Plans.containsNode(plan, node -> hidesRows(node) && hasJoin(node))) {
             this.minScope = Scope.JOINING_BARRIERS;
         } else {
@@ -77,13 +84,15 @@ public final class BarrierFences {
     public boolean mayNeedFences() {
         return minScope != Scope.NONE
                 || !fallibleConstants.isEmpty()
+                || !outlierSearches.isEmpty()
                 || !valueSizes.getConstants().isEmpty()
                 || valueSizes.mayBeLarge(0);
     }
 
     /** Returns the query for the argument of {@link #selectScope}, if that needs one. If it fails, the scope is {@link Scope#ALL_BARRIERS}. */
     public Optional<Plan> createConstantsQuery() {
-        List<Expression> row = Stream.concat(valueSizes.getConstants().stream(), fallibleConstants.stream())
+        List<Expression> row = Streams.concat(
+                        valueSizes.getConstants().stream(), outlierSearches.stream(), fallibleConstants.stream())
                 .toList();
         SymbolAllocator symbols = SymbolAllocator.startAfter(plan);
         return row.isEmpty()
@@ -97,10 +106,17 @@ public final class BarrierFences {
 
     /** Returns the scope of the execution for which {@link #createConstantsQuery} has yielded {@code constants}. */
     public Scope selectScope(List<RowBatch> constants) {
-        long maxConstantBytes = constants.stream()
+        List<@Nullable Object> row = constants.stream()
                 .filter(batch -> batch.rowCount() > 0)
-                .flatMap(batch ->
-                        batch.getRow(0).stream().limit(valueSizes.getConstants().size()))
+                .findFirst()
+                .map(batch -> batch.getRow(0))
+                .orElse(List.of());
+        int sizedCount = valueSizes.getConstants().size();
+        if (row.stream().skip(sizedCount).limit(outlierSearches.size()).anyMatch(Boolean.TRUE::equals)) {
+            return Scope.ALL_BARRIERS;
+        }
+        long maxConstantBytes = row.stream()
+                .limit(sizedCount)
                 .mapToLong(ValueSizes::estimateSizeBytes)
                 .max()
                 .orElse(0);

@@ -137,7 +137,7 @@ public final class CastFunctions {
         return type.getVectorKind() == VectorKind.DOUBLE;
     }
 
-    static boolean isDateOrTimestamp(SqlType type) {
+    public static boolean isDateOrTimestamp(SqlType type) {
         return type.kind() == TypeKind.DATE || type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ;
     }
 }

@@ -3,7 +3,10 @@ package io.wharf.sql.function;
 /** The inputs for which one call or cast raises an error, from none to the most likely. */
 public enum FailureMode {
     NEVER,
-    /** Only a date or timestamp at the ends of its range, or any row if a constant argument, such as a unit, is invalid. */
+    /**
+     * Only a date or timestamp near the ends of its range, an infinite one unless the result is a date or timestamp too, or any value if a
+     * constant argument, such as a unit, is invalid. All other arguments are constants.
+     */
     AT_RANGE_LIMITS,
     /** Unusual values, such as those that overflow. */
     ON_UNUSUAL_INPUT,
