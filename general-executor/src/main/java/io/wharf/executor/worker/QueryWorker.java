@@ -64,6 +64,7 @@ public final class QueryWorker {
         WorkerSettings settings = MessageSerialization.readValue(System.in, WorkerSettings.class);
         String token = MessageSerialization.readValue(System.in, String.class);
         Thread.ofPlatform().name("node-monitor").daemon().start(QueryWorker::exitAtEndOfInput);
+        ResidentMemoryMonitor.startMonitoring(settings);
         CompletableFuture<Void> catalog =
                 CompletableFuture.runAsync(() -> Reflection.initialize(FunctionCatalog.class));
         QueryWorker worker = new QueryWorker(settings);

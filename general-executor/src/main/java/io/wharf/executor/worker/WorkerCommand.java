@@ -24,12 +24,18 @@ public final class WorkerCommand {
 
     /** Returns the SQLSTATE of a statement whose worker has exited with {@code status}. */
     public static SqlState classifyExit(int status) {
-        return status == OUT_OF_HEAP_STATUS ? SqlState.OUT_OF_MEMORY : SqlState.SYSTEM_ERROR;
+        return status == OUT_OF_HEAP_STATUS || status == ResidentMemoryMonitor.EXIT_STATUS
+                ? SqlState.OUT_OF_MEMORY
+                : SqlState.SYSTEM_ERROR;
     }
 
     public static String describeExit(int status, WorkerSettings settings) {
         if (status == OUT_OF_HEAP_STATUS) {
             return "ran out of memory in its heap of " + (settings.heapBytes() >> 20) + " MiB";
+        }
+        if (status == ResidentMemoryMonitor.EXIT_STATUS) {
+            return "exceeded its limit of " + (ResidentMemoryMonitor.getLimitBytes(settings) >> 20)
+                    + " MiB of resident memory";
         }
         return status > SIGNAL_STATUS_BASE
                 ? "was terminated by signal " + (status - SIGNAL_STATUS_BASE)

@@ -136,6 +136,16 @@ class WorkerFailureTest {
     }
 
     @Test
+    void endsWorkerThatExceedsItsResidentMemory() {
+        // A series with a computed end is one list, here of 6 GB, which DuckDB's memory limit does not cover.
+        WharfException error = catchThrowableOfType(
+                WharfException.class,
+                () -> database.runQuery("SELECT count(*) FROM t, generate_series(1, id * 150000000)"));
+        assertThat(error).hasMessageMatching("the .* query worker process exceeded its limit of .* resident memory");
+        assertThat(error.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY);
+    }
+
+    @Test
     void refusesConnectionWithoutToken() throws IOException {
         Path workingDirectory =
                 Path.of("/proc/" + findWorker("light").orElseThrow().pid() + "/cwd");

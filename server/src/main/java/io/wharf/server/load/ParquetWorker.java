@@ -7,6 +7,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.TimeZones;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.worker.MessageSerialization;
+import io.wharf.executor.worker.ResidentMemoryMonitor;
 import io.wharf.server.TransferResources;
 import io.wharf.server.UsageException;
 import java.io.BufferedOutputStream;
@@ -45,6 +46,7 @@ public final class ParquetWorker {
 
     public static void main(String[] arguments) {
         System.setOut(System.err);
+        ResidentMemoryMonitor.startMonitoring(ParquetWorkerProcess.SETTINGS);
         ParquetWorker worker = new ParquetWorker();
         // This thread keeps reading, so that the process ends with its node even during a request.
         Executor requestThread = Executors.newSingleThreadExecutor(

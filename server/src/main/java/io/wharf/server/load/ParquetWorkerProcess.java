@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** One {@link ParquetWorker} as its node sees it. One thread at a time sends requests. */
 final class ParquetWorkerProcess {
     private static final Logger LOG = LoggerFactory.getLogger(ParquetWorkerProcess.class);
-    private static final WorkerSettings SETTINGS =
+    static final WorkerSettings SETTINGS =
             new WorkerSettings("parquet", 1, TransferResources.DUCKDB_MEMORY_BYTES, 512 << 20, false);
 
     /** How long after its pipe has failed the process may exit and still count as the cause. */
