@@ -34,10 +34,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedDataTest {
     private static final Path FIXTURE_DIRECTORY =
             Path.of("src/test/resources/releases").toAbsolutePath();
+    private static final String RELEASE_WITH_LATEST_FORMAT = "6df2cec6";
     private static final String NODE_ID = "ingest-0";
 
     @ParameterizedTest
-    @ValueSource(strings = {"72a5b8e", "9e5e6f6", "9d61dbd5", "e493ee98", "2d38bc9f", "13aa3cd3", "e86d9ad0"})
+    @ValueSource(
+            strings = {"72a5b8e", "9e5e6f6", "9d61dbd5", "e493ee98", "2d38bc9f", "13aa3cd3", "e86d9ad0", "6df2cec6"})
     void readsWritesAndRestartsReleasedData(String commitId, @TempDir Path directory) throws Exception {
         unpackFixture(commitId, Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest", "maintenance")) {
@@ -60,7 +62,9 @@ class ReleasedDataTest {
                                     NODE_ID, "SELECT sum(unflushed_rows) FROM wharf_table_storage WHERE live_rows > 50")
                             == 0);
             awaitAccessMigration(cluster);
-            finalizeUpgrade(cluster);
+            if (!commitId.equals(RELEASE_WITH_LATEST_FORMAT)) {
+                finalizeUpgrade(cluster);
+            }
             cluster.stopCluster();
             cluster.startCluster();
             checkRows(cluster, readAllRows(cluster, "wharf"));
@@ -245,7 +249,7 @@ class ReleasedDataTest {
     }
 
     static void finalizeUpgrade(TestCluster cluster) {
-        List<Path> formatFiles = Stream.of("storage-0", "storage-1", "storage-2")
+        List<Path> formatFiles = Stream.of("storage-0", "storage-1", "storage-2", "witness")
                 .map(nodeId -> cluster.getDirectory().resolve(nodeId, "data", "CLUSTER_FORMAT"))
                 .toList();
         String latestVersion = Integer.toString(ClusterFormat.LATEST_VERSION);

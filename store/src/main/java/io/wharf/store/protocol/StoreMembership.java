@@ -9,6 +9,7 @@ import io.wharf.store.proto.ShardMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Adds and removes storage nodes. It only records the change in the shard map; the nodes then move the shards. Each
@@ -35,6 +36,10 @@ public final class StoreMembership {
                     map.toBuilder().setVersion(map.getVersion() + 1).setFormatVersion(formatVersion);
             if (map.getFormatVersion() >= formatVersion
                     || register.tryWriteMap(ShardLayout.buildWithClusterId(nextMap, router.getEnvironment()))) {
+                // A written map is sent only to the storage nodes, but a witness records the format version too.
+                router.sendMap(IntStream.range(0, map.getWitnessAddressesCount())
+                        .mapToObj(Witnesses::getNodeIndex)
+                        .toList());
                 return;
             }
         }
