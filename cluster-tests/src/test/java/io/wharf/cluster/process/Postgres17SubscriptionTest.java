@@ -2,7 +2,6 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -85,21 +84,5 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
 
         awaitError("Create the subscription again");
         assertThat(readRows(target, "TABLE orders")).containsExactly("1", "2");
-    }
-
-    @Test
-    @KnownIssue(failurePattern = "the rows of the publisher")
-    void keepsATransactionThatIsOpenWhileItsTableMovesFromADroppedPublication() throws SQLException {
-        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
-        try (Connection older = postgres.connect(databaseName)) {
-            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
-            executeOnSource("ALTER PUBLICATION second ADD TABLE orders; DROP PUBLICATION changes");
-            executeOnSource("INSERT INTO markers VALUES (0)");
-            TestCluster.executeSql(older, "COMMIT");
-        }
-        alterSubscription("SET PUBLICATION second");
-        alterSubscription("ENABLE");
-
-        assertAllRowsApplied();
     }
 }

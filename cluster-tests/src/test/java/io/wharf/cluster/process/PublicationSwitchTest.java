@@ -70,6 +70,112 @@ class PublicationSwitchTest extends SubscriptionTestBase {
     }
 
     @Test
+    void continuesIfARestartedPublisherOmitsTheLastTransaction() throws Exception {
+        copySlotAndEnable();
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1001)");
+            executeOnSource("ALTER PUBLICATION changes SET TABLE markers, orders");
+            executeOnSource("INSERT INTO orders VALUES (1002)");
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        awaitSameRows("TABLE orders");
+        disableAndRewindSlot();
+        executeOnSource("CHECKPOINT");
+        postgres.restartAfterCommand("/bin/true");
+        source = postgres.connect(databaseName);
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+    }
+
+    @Test
+    void continuesIfANewStreamAddsATransactionOfARemovedTable() throws Exception {
+        copySlotAndEnable();
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
+            executeOnSource("ALTER PUBLICATION changes DROP TABLE orders");
+            executeOnSource("INSERT INTO orders VALUES (2)");
+            awaitMarker();
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        String confirmationQuery = "SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots WHERE slot_name = '%s'"
+                .formatted(readRows(source, "SELECT pg_current_wal_lsn()").getFirst(), databaseName);
+        await().atMost(TIMEOUT).until(() -> readRows(source, confirmationQuery).contains("t"));
+        disableAndRewindSlot();
+        alterSubscription("ENABLE");
+
+        awaitMarker();
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
+    }
+
+    private void copySlotAndEnable() throws SQLException {
+        executeOnSource("SELECT pg_copy_logical_replication_slot('%s', '%1$s_copy')".formatted(databaseName));
+        alterSubscription("ENABLE");
+        awaitMarker();
+    }
+
+    /** Reverts the slot to its copy, as if the publisher had lost the confirmations since {@link #copySlotAndEnable}. */
+    private void disableAndRewindSlot() throws SQLException {
+        alterSubscription("DISABLE");
+        String activityQuery = "SELECT 1 FROM pg_replication_slots WHERE active AND database = current_database()";
+        await().atMost(TIMEOUT).until(() -> readRows(source, activityQuery).isEmpty());
+        executeOnSource("""
+                SELECT pg_drop_replication_slot('%s'); SELECT pg_copy_logical_replication_slot('%1$s_copy', '%1$s');
+                SELECT pg_drop_replication_slot('%1$s_copy')""".formatted(databaseName));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "false", "copy"})
+    void keepsTransactionsThatAreOpenWhileTheirTableMovesFromADroppedPublication(String refreshMode)
+            throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        try (Connection first = postgres.connect(databaseName);
+                Connection second = postgres.connect(databaseName)) {
+            TestCluster.executeSql(first, "BEGIN; INSERT INTO orders VALUES (1)");
+            TestCluster.executeSql(second, "BEGIN; INSERT INTO orders VALUES (2)");
+            // The savepoint gives the catalog row the id of a subtransaction.
+            executeOnSource("BEGIN; %s ALTER PUBLICATION second ADD TABLE orders; COMMIT"
+                    .formatted(refreshMode.equals("false") ? "SAVEPOINT s;" : ""));
+            executeOnSource("DROP PUBLICATION changes");
+            executeOnSource("INSERT INTO markers VALUES (0)");
+            TestCluster.executeSql(second, "COMMIT");
+            executeOnSource("INSERT INTO markers VALUES (0)");
+            TestCluster.executeSql(first, "COMMIT");
+        }
+        insertOrders(3, 4);
+        if (refreshMode.equals("copy")) {
+            executeOnSource("INSERT INTO items VALUES (1); ALTER PUBLICATION second ADD TABLE items");
+        }
+        alterSubscription("SET PUBLICATION second WITH (refresh = %s)".formatted(!refreshMode.equals("false")));
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"orders", "markers"})
+    void appliesNoPartOfATransactionThatWritesBeforeAndAfterItsTableMoves(String firstTableName) throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO %s VALUES (-1)".formatted(firstTableName));
+            executeOnSource("ALTER PUBLICATION second ADD TABLE orders; DROP PUBLICATION changes");
+            executeOnSource("INSERT INTO markers VALUES (0)");
+            TestCluster.executeSql(older, "INSERT INTO orders VALUES (2); COMMIT");
+        }
+        alterSubscription("SET PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        if (firstTableName.equals("orders") && source.getMetaData().getDatabaseMajorVersion() < 18) {
+            awaitError("cannot send a transaction");
+            assertThat(readRows(target, "TABLE orders")).isEmpty();
+            assertThat(readRows(target, "TABLE markers")).contains("0");
+            TestCluster.executeSql(target, "DROP TABLE orders; CREATE TABLE orders (id int)");
+            alterSubscription("REFRESH PUBLICATION");
+        }
+        assertAllRowsApplied();
+    }
+
+    @Test
     void keepsTheBacklogOfATableThatMovesToARetainedPublication() throws SQLException {
         executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
         alterSubscription("ADD PUBLICATION second");

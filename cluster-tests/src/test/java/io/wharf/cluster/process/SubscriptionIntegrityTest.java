@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.bench.harness.PostgresServer;
+import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -435,6 +440,42 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         alterSubscription("ENABLE");
         awaitError("has returned");
         assertThat(readRows(target, "TABLE orders")).containsExactly("1");
+    }
+
+    @Test
+    void stopsIfThePublisherIsReplacedByARunningColdCopy() throws Exception {
+        subscribeToOrders("id int");
+        int copyPort;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            copyPort = socket.getLocalPort();
+        }
+        String controlProgram = Programs.getPostgresProgram("pg_ctl");
+        alterSubscription("DISABLE");
+        // The clean shutdown lets the copy start without a recovery.
+        restartPublisher(
+                "%s -D data -l server.log -w start && %1$s -D data -w stop && cp -a data copy && %1$s -D copy -l copy.log -o -p%d -w start"
+                        .formatted(controlProgram, copyPort));
+        try (Connection copy = DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/%s".formatted(copyPort, databaseName),
+                PostgresServer.USER,
+                postgres.getPassword())) {
+            alterSubscription("ENABLE");
+            executeOnSource(
+                    "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000)); INSERT INTO orders VALUES (1)");
+            awaitSameRows("TABLE orders");
+            TestCluster.executeSql(copy, "ALTER PUBLICATION changes SET (publish = 'insert')");
+            TestCluster.executeSql(copy, "INSERT INTO orders VALUES (2)");
+            TestCluster.executeSql(
+                    copy,
+                    "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 5000000)); INSERT INTO orders VALUES (3)");
+            alterSubscription("CONNECTION '%s'"
+                    .formatted(formatConnection().replace("port=" + postgres.getPort(), "port=" + copyPort)));
+
+            awaitError("has returned");
+            assertThat(readRows(target, "TABLE orders")).containsExactly("1");
+        } finally {
+            restartPublisher(controlProgram + " -D copy -m immediate -w stop && rm -r copy");
+        }
     }
 
     /** Leaves the subscription disabled. The rows 1 and 2 have large values, and are outside the filter. */

@@ -114,6 +114,16 @@ final class ChangeDecoder {
         return new OversizedChange(readRelation(input), sizeBytes);
     }
 
+    /** Returns the tables of an insert, update, delete or truncation, without decoding its rows. */
+    static List<Integer> readChangedOids(ByteBuffer input) {
+        if (input.get() != 'T') {
+            return List.of(input.getInt());
+        }
+        int tableCount = input.getInt();
+        input.get();
+        return IntStream.range(0, tableCount).mapToObj(_ -> input.getInt()).toList();
+    }
+
     private Relation readRelation(ByteBuffer input) {
         return Objects.requireNonNull(relationsByOid.get(input.getInt()));
     }

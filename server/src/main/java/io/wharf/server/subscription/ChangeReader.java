@@ -40,13 +40,19 @@ final class ChangeReader {
      */
     record Bounds(long isolationPosition, long catchUpPosition, long endPosition) {}
 
+    /** Checks the publisher's log for the last applied transaction, which the stream has omitted. */
+    interface CommitVerifier {
+        boolean hasLastCommit() throws InterruptedException;
+    }
+
     private final ReplicationStream stream;
     private final ChangeDecoder decoder = new ChangeDecoder();
     private final Map<Integer, Subscription.Table> tablesByOid;
     private final Set<Map.Entry<Integer, TableName>> reportedNames = new HashSet<>();
     private final Bounds bounds;
     private final StreamHistory appliedHistory;
-    private final boolean isRepetitionOptional;
+    private final boolean startsAtSlot;
+    private final CommitVerifier verifier;
     private StreamHistory history;
     private ChangeDecoder.@Nullable Begin transaction;
     private long sentPosition;
@@ -54,21 +60,26 @@ final class ChangeReader {
     private long nextCommitPosition;
     private volatile long requestedPosition;
     private boolean expectsRepetition;
+    /** Whether {@link #transaction} commits before the applied position and was not applied, and none of its changes has explained that. */
+    private boolean isTransactionUnexpected;
+
     private boolean isPublisherReverted;
 
-    /** {@code stream} starts at the check position of {@code history}. If {@code isRepetitionOptional}, it may omit the last applied transaction. */
+    /** {@code stream} starts at the check position of {@code history}. If {@code startsAtSlot}, that is the confirmed position of the slot. */
     ChangeReader(
             ReplicationStream stream,
             List<Subscription.Table> tables,
             StreamHistory history,
             Bounds bounds,
-            boolean isRepetitionOptional) {
+            boolean startsAtSlot,
+            CommitVerifier verifier) {
         this.stream = stream;
         this.tablesByOid = Maps.uniqueIndex(tables, Subscription.Table::publisherOid);
         this.appliedHistory = history;
         this.history = history;
         this.bounds = bounds;
-        this.isRepetitionOptional = isRepetitionOptional;
+        this.startsAtSlot = startsAtSlot;
+        this.verifier = verifier;
         this.expectsRepetition = history.commitMicros() != 0;
     }
 
@@ -102,9 +113,13 @@ final class ChangeReader {
             // The previous batch may have ended at the Begin of a transaction past the end position.
             ByteBuffer input = sentPosition < bounds.endPosition() ? stream.readPending() : null;
             sizeBytes += input == null ? 0 : input.remaining();
+            if (input != null && isTransactionUnexpected) {
+                isTransactionUnexpected = !precedesVerifiedPosition(ReplicationStream.getChangePosition(input));
+            }
             switch (input == null ? null : decodeMessage(input)) {
                 case ChangeDecoder.Begin begin -> beginTransaction(begin);
                 case ChangeDecoder.Commit commit -> {
+                    requireSameHistory(!isTransactionUnexpected);
                     if (isNewTransaction()) {
                         history = history.addTransaction(Objects.requireNonNull(transaction), commit.endPosition());
                         end = new BatchEnd(history, commit.timeMicros(), false);
@@ -194,22 +209,43 @@ final class ChangeReader {
         return oversizedBytes == 0 ? decoder.decodeMessage(input) : decoder.decodePrefix(input, oversizedBytes);
     }
 
-    private void beginTransaction(ChangeDecoder.Begin begin) {
+    private void beginTransaction(ChangeDecoder.Begin begin) throws InterruptedException {
         transaction = begin;
-        if (begin.commitPosition() < appliedHistory.position()) {
-            requireSameHistory(expectsRepetition
-                    && begin.commitPosition() == appliedHistory.checkPosition()
-                    && begin.commitMicros() == appliedHistory.commitMicros());
-            expectsRepetition = false;
-        } else {
+        if (isNewTransaction()) {
             advanceSentPosition(begin.commitPosition());
             nextCommitPosition = begin.commitPosition() + 1;
+        } else if (begin.commitPosition() == appliedHistory.checkPosition()
+                && begin.commitMicros() == appliedHistory.commitMicros()) {
+            expectsRepetition = false;
+        } else {
+            verifyOmittedTransaction();
+            isTransactionUnexpected = true;
         }
     }
 
-    private void advanceSentPosition(long position) {
-        requireSameHistory(!expectsRepetition || isRepetitionOptional || position < appliedHistory.position());
+    private void advanceSentPosition(long position) throws InterruptedException {
+        if (position >= appliedHistory.position()) {
+            verifyOmittedTransaction();
+        }
         sentPosition = Math.max(sentPosition, position);
+    }
+
+    /** The publisher caches publications, so a new stream may omit a transaction that was open while they changed. */
+    private void verifyOmittedTransaction() throws InterruptedException {
+        if (expectsRepetition) {
+            requireSameHistory(verifier.hasLastCommit());
+            expectsRepetition = false;
+        }
+    }
+
+    /**
+     * The earlier stream may have omitted a transaction because of that cache too. One with a change before the verified part of the log
+     * ends is from the original server, because a restored one aborts the transactions that were open.
+     */
+    private boolean precedesVerifiedPosition(long changePosition) {
+        return (startsAtSlot || appliedHistory.commitMicros() != 0)
+                && changePosition != 0
+                && changePosition < appliedHistory.checkPosition();
     }
 
     private void requireSameHistory(boolean isSame) {

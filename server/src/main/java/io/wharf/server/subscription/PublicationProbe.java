@@ -1,5 +1,8 @@
 package io.wharf.server.subscription;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.nio.ByteBuffer;
@@ -43,13 +46,15 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
      * @param conflict the failure, if its cause is different column lists
      * @param isInTransaction whether a transaction before the end position has failed after a part of it was sent
      * @param changeCounts those of the first transactions, by their end positions
+     * @param changedOids the table of each row change and truncation
      */
     private record Result(
             long decodedPosition,
             long failurePosition,
             @Nullable SQLException conflict,
             boolean isInTransaction,
-            NavigableMap<Long, Long> changeCounts) {
+            NavigableMap<Long, Long> changeCounts,
+            Multiset<Integer> changedOids) {
         boolean hasFailed() {
             return failurePosition != NO_FAILURE;
         }
@@ -73,6 +78,53 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                                 range.publicationNames(),
                                 alternatives.stream().filter(names::containsAll).toList(),
                                 position);
+    }
+
+    /**
+     * Shortens {@code range}, so that each transaction that was open at one of {@code alteringIds} begins a stream. A table may have moved
+     * then, so that only a dropped one of {@code names} has the transaction's changes. Once a stream has decoded a later change, it fails
+     * or has cached that publication as absent.
+     */
+    Range endAtOlderTransaction(Range range, List<String> names, List<String> alteringIds, long position)
+            throws SQLException, InterruptedException {
+        for (CommitInspector.CommitRange commit :
+                new CommitInspector(publisher).listOverlappingCommits(alteringIds, endPosition)) {
+            if (commit.startPosition() > position) {
+                return new Range(range.publicationNames(), Math.min(range.endPosition(), commit.startPosition()));
+            } else if (commit.endPosition() > position) {
+                withEndPosition(commit.endPosition()).requireAllChanges(range.publicationNames(), names, position);
+            }
+        }
+        return range;
+    }
+
+    /** Throws if one of {@code names} fails within the first transaction, after it has sent changes that {@code streamNames} lack. */
+    private void requireAllChanges(List<String> streamNames, List<String> names, long position)
+            throws SQLException, InterruptedException {
+        for (String name : names) {
+            if (streamNames.contains(name) || publisher.hasPublication(name)) {
+                continue;
+            }
+            Result dropped = runProbe(List.of(name), position, 1);
+            if (!dropped.isInTransaction()) {
+                continue;
+            }
+            Multiset<Integer> streamOids = streamNames.isEmpty()
+                    ? ImmutableMultiset.of()
+                    : runProbe(streamNames, position, 1, dropped.failurePosition())
+                            .changedOids();
+            for (Subscription.Table table : entry.definition().tables()) {
+                if (dropped.changedOids().count(table.publisherOid()) > streamOids.count(table.publisherOid())
+                        && table.copyPosition() != Subscription.UNCOPIED
+                        && table.copyPosition() < endPosition) {
+                    throw new WharfException(
+                                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                    "the publisher cannot send a transaction that has changes of table %s that only publication \"%s\" had, and changes from after the drop of that publication"
+                                            .formatted(table.name().formatSql(), name))
+                            .withHint("Copy the table again, or create the subscription again on empty tables.");
+                }
+            }
+        }
     }
 
     private PublicationProbe withEndPosition(long position) {
@@ -222,6 +274,13 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
 
     private Result runProbe(List<String> names, long position, long maxTransactionCount)
             throws SQLException, InterruptedException {
+        return runProbe(names, position, maxTransactionCount, Long.MAX_VALUE);
+    }
+
+    /** {@link Result#changedOids} has only the changes before {@code changeEndPosition}. */
+    private Result runProbe(List<String> names, long position, long maxTransactionCount, long changeEndPosition)
+            throws SQLException, InterruptedException {
+        Multiset<Integer> changedOids = HashMultiset.create();
         publisher.releaseSlot(entry);
         ChangeDecoder decoder = new ChangeDecoder();
         NavigableMap<Long, Long> changeCounts = new TreeMap<>();
@@ -243,12 +302,17 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                     case 'B' -> {
                         if (decoder.decodeMessage(message) instanceof ChangeDecoder.Begin begin
                                 && begin.commitPosition() >= endPosition) {
-                            return new Result(decodedPosition, NO_FAILURE, null, false, changeCounts);
+                            return new Result(decodedPosition, NO_FAILURE, null, false, changeCounts, changedOids);
                         }
                         isInTransaction = true;
                         changeCount = 0;
                     }
-                    case 'I', 'U', 'D', 'T' -> changeCount++;
+                    case 'I', 'U', 'D', 'T' -> {
+                        changeCount++;
+                        if (ReplicationStream.getChangePosition(message) < changeEndPosition) {
+                            changedOids.addAll(ChangeDecoder.readChangedOids(message));
+                        }
+                    }
                     case 'C' -> {
                         if (decoder.decodeMessage(message) instanceof ChangeDecoder.Commit commit) {
                             decodedPosition = commit.endPosition();
@@ -261,7 +325,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                     default -> {}
                 }
             }
-            return new Result(decodedPosition, NO_FAILURE, null, false, changeCounts);
+            return new Result(decodedPosition, NO_FAILURE, null, false, changeCounts, changedOids);
         } catch (PSQLException error) {
             ServerErrorMessage message = error.getServerErrorMessage();
             Matcher context = CHANGE_POSITION.matcher(message == null ? "" : String.valueOf(message.getWhere()));
@@ -275,7 +339,8 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                     Publisher.parsePosition(context.group(1)),
                     isConflict ? error : null,
                     isInTransaction,
-                    changeCounts);
+                    changeCounts,
+                    changedOids);
         }
     }
 }

@@ -156,12 +156,20 @@ final class Publisher implements AutoCloseable {
         return false;
     }
 
-    /** Returns whether the server started before its time {@code epochMicros} and has never replayed a log. A restore or a failover makes it false. */
-    boolean hasRunSince(long epochMicros) throws SQLException {
-        return !runSql(
-                        "SELECT 1 WHERE extract(epoch FROM pg_postmaster_start_time()) * 1000000 < ?::bigint AND pg_last_wal_replay_lsn() IS NULL",
-                        Long.toString(epochMicros))
-                .isEmpty();
+    /** Returns the ids of the transactions that may have changed one of the publications after its creation, and since the position of the slot. */
+    List<String> listAlteringTransactions(List<String> publicationNames) throws SQLException {
+        List<String> transactionIds = new ArrayList<>();
+        for (String name : publicationNames) {
+            runSql("""
+                    WITH writers (id) AS (
+                        SELECT DISTINCT id FROM pg_publication p, LATERAL (
+                            SELECT p.xmin UNION ALL SELECT r.xmin FROM pg_publication_rel r WHERE prpubid = p.oid
+                            UNION ALL SELECT n.xmin FROM pg_publication_namespace n WHERE pnpubid = p.oid) w (id)
+                        WHERE pubname = ?)
+                    SELECT id FROM writers, pg_replication_slots
+                    WHERE slot_name = ? AND age(id) BETWEEN 0 AND age(catalog_xmin) AND (SELECT count(*) > 1 FROM writers)""", name, subscription.getSlotName()).forEach(row -> transactionIds.add(row.getFirst()));
+        }
+        return transactionIds;
     }
 
     /** Returns whether a stream skips a publication that does not exist at a change's position, instead of failing. */
@@ -204,6 +212,17 @@ final class Publisher implements AutoCloseable {
     String createTemporarySlot() throws SQLException {
         String name = generateSlotName();
         runSql("SELECT FROM pg_create_logical_replication_slot(?, 'pgoutput', true)", name);
+        return name;
+    }
+
+    /** Returns the name of a copy of the subscription's slot that decodes with {@code pluginName}, and ends with this connection. */
+    String copySlot(String pluginName) throws SQLException {
+        String name = generateSlotName();
+        runSql(
+                "SELECT FROM pg_copy_logical_replication_slot(?, ?, true, ?)",
+                subscription.getSlotName(),
+                name,
+                pluginName);
         return name;
     }
 

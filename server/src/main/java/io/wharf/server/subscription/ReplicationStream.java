@@ -81,6 +81,11 @@ final class ReplicationStream implements AutoCloseable {
         return null;
     }
 
+    /** Returns the position of the change in a message of {@link #readPending}, or 0 for a message that only precedes one. */
+    static long getChangePosition(ByteBuffer message) {
+        return message.getLong(1);
+    }
+
     /** The publisher ends a connection that sends no status. */
     void sendStatus(boolean requestsReply) throws SQLException {
         ByteBuffer status = ByteBuffer.allocate(STATUS_BYTES)

@@ -45,6 +45,10 @@ final class SubscriptionRun implements AutoCloseable {
 
     private long checkNanos = System.nanoTime() - CHECK_INTERVAL_NANOS;
     private long sourceMicros;
+    private long slotPosition;
+    /** The search for older transactions reads the log from the slot, and must find the change of a publication again in the next run. */
+    private boolean retainsSlotPosition;
+
     private boolean isInTransaction;
     private boolean hasRemainingRange;
     private volatile boolean needsSingleCommit;
@@ -225,12 +229,19 @@ final class SubscriptionRun implements AutoCloseable {
                         definition.listSwitches().stream().map(PublicationSwitch::previousNames),
                         Stream.of(definition.publicationNames()))
                 .toList();
-        PublicationProbe.Range range = new PublicationProbe(entry, publisher, getSwitchPosition(definition))
-                .findRange(
-                        selectPublications(definition),
-                        firstSwitch.previousNames(),
-                        firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION ? lists.reversed() : lists,
-                        position);
+        List<String> names = selectPublications(definition);
+        PublicationProbe probe = new PublicationProbe(entry, publisher, getSwitchPosition(definition));
+        PublicationProbe.Range range = probe.findRange(
+                names,
+                firstSwitch.previousNames(),
+                firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION ? lists.reversed() : lists,
+                position);
+        List<String> alteringIds =
+                publisher.hasAbsentPublication(names) ? publisher.listAlteringTransactions(names) : List.of();
+        retainsSlotPosition = !alteringIds.isEmpty();
+        if (retainsSlotPosition) {
+            range = probe.endAtOlderTransaction(range, names, alteringIds, position);
+        }
         publisher.releaseSlot(entry);
         return range;
     }
@@ -288,7 +299,7 @@ final class SubscriptionRun implements AutoCloseable {
             throw ChangeReader.createReversionError();
         }
         publisher.releaseSlot(entry);
-        long slotPosition = publisher.checkSlot(appliedPosition).position();
+        slotPosition = publisher.checkSlot(appliedPosition).position();
         checkedPosition = identity.flushPosition();
         // A transaction that is still open may have a change from before a publication, which that publication lacks.
         boolean awaitsTransactions = entry.definition().listSwitches().stream()
@@ -311,17 +322,26 @@ final class SubscriptionRun implements AutoCloseable {
         StreamHistory start = history.publicationNames().equals(publicationNames)
                 ? history
                 : StreamHistory.createEmpty(history.systemId(), publicationNames, history.position());
-        // The publisher caches publications, so a new stream may omit a transaction that was open while they changed.
-        boolean isRepetitionOptional = start.commitMicros() != 0
-                && source.hasRunSince(start.commitMicros())
-                && source.hasRecentPublication(publicationNames);
+        ReplicationStream stream = source.openStream(entry, publicationNames, start.checkPosition());
         reader = new ChangeReader(
-                source.openStream(entry, publicationNames, start.checkPosition()),
+                stream,
                 definition.tables(),
                 start,
                 bounds,
-                isRepetitionOptional);
+                start.checkPosition() == slotPosition,
+                () -> hasLastCommit(start, stream));
         return reader;
+    }
+
+    /** Keeps {@code stream} alive while another connection decodes the log. */
+    private boolean hasLastCommit(StreamHistory history, ReplicationStream stream) throws InterruptedException {
+        try (Publisher source = new Publisher(entry.definition(), true)) {
+            Future<Boolean> result = executor.submit(() -> new CommitInspector(source).hasLastCommit(history));
+            awaitApplication(result, stream);
+            return result.get();
+        } catch (SQLException | ExecutionException error) {
+            throw new CompletionException(error);
+        }
     }
 
     /** Runs until it fails, or has applied {@code endPosition}. This thread reads the next batch while another applies the last. */
@@ -332,7 +352,9 @@ final class SubscriptionRun implements AutoCloseable {
         while (true) {
             Future<?> lastApplication = application;
             ChangeReader.Batch batch = changes.readBatch(() -> {
-                changes.confirmPosition(committedPosition);
+                if (!retainsSlotPosition) {
+                    changes.confirmPosition(committedPosition);
+                }
                 if (lastApplication.state() == Future.State.FAILED) {
                     throw new CompletionException(lastApplication.exceptionNow());
                 }

@@ -1,0 +1,82 @@
+package io.wharf.server.subscription;
+
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Reads the commits in the publisher's log through PostgreSQL's output plugin test_decoding. Unlike pgoutput, it reports each transaction
+ * regardless of publications and their cache. The queries run on a temporary copy of the slot, and return no row values.
+ */
+record CommitInspector(Publisher publisher) {
+    private static final String UNDEFINED_FILE_CODE = "58P01";
+
+    /** A stream from {@code startPosition} begins with the transaction whose commit ends at {@code endPosition}. */
+    record CommitRange(long startPosition, long endPosition) {}
+
+    /** Returns whether the log has the last transaction of {@code history}, with the same commit time. */
+    boolean hasLastCommit(StreamHistory history) throws SQLException {
+        String slotName = copySlot("verify the last applied transaction");
+        publisher.runSql(
+                "SELECT FROM pg_replication_slot_advance(?, ?)",
+                slotName,
+                Publisher.formatPosition(history.checkPosition()));
+        List<List<String>> rows = publisher.runSql(
+                """
+                SELECT 1 FROM pg_logical_slot_peek_binary_changes(?, ?, 1, 'include-timestamp', 'on')
+                WHERE CASE WHEN substr(data, 1, 6) = 'COMMIT' THEN
+                    extract(epoch FROM substring(encode(data, 'escape') FROM 'at (.*)[)]')::timestamptz) * 1000000 = ?::bigint END""", slotName, Publisher.formatPosition(history.position()), Long.toString(history.commitMicros()));
+        publisher.runSql("SELECT pg_drop_replication_slot(?)", slotName);
+        return !rows.isEmpty();
+    }
+
+    /**
+     * Returns the transactions before {@code endPosition} that were open at the commit of one of {@code transactionIds}, in commit order.
+     * The position of the slot substitutes for an earlier commit. The log does not name the parent of a subtransaction, so each
+     * transaction that was open at its start counts as that parent.
+     */
+    List<CommitRange> listOverlappingCommits(List<String> transactionIds, long endPosition) throws SQLException {
+        String slotName = copySlot("find the transactions that are older than the change of publications");
+        List<List<String>> rows = publisher.runSql(
+                """
+                WITH commits AS MATERIALIZED (
+                    SELECT age(xid) AS id_age, min(lsn) AS first_lsn, max(lsn) AS end_lsn, lag(max(lsn), 1, '0/0') OVER (ORDER BY max(lsn)) AS start_lsn
+                    FROM pg_logical_slot_peek_binary_changes(?, ?, NULL) WHERE substr(data, 1, 6) IN ('BEGIN ', 'COMMIT') GROUP BY 1),
+                writers AS MATERIALIZED (
+                    SELECT age(id) AS id_age, EXISTS (SELECT FROM commits WHERE id_age = age(id)) AS is_listed,
+                        (SELECT max(first_lsn) FROM commits WHERE id_age > age(id)) AS previous_lsn
+                    FROM unnest(?::xid[]) id),
+                bounds (lsn) AS MATERIALIZED (
+                    SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ?
+                    UNION SELECT end_lsn FROM commits c JOIN writers w
+                        ON c.id_age = w.id_age OR (NOT is_listed AND c.id_age > w.id_age AND end_lsn > previous_lsn))
+                SELECT start_lsn, end_lsn FROM commits
+                WHERE EXISTS (SELECT FROM bounds WHERE first_lsn < lsn AND lsn < end_lsn) ORDER BY end_lsn""",
+                slotName,
+                Publisher.formatPosition(endPosition),
+                "{" + String.join(",", transactionIds) + "}",
+                slotName);
+        publisher.runSql("SELECT pg_drop_replication_slot(?)", slotName);
+        return rows.stream()
+                .map(row -> new CommitRange(
+                        Publisher.parsePosition(row.getFirst()), Publisher.parsePosition(row.getLast())))
+                .toList();
+    }
+
+    private String copySlot(String purpose) throws SQLException {
+        try {
+            return publisher.copySlot("test_decoding");
+        } catch (SQLException error) {
+            if (!UNDEFINED_FILE_CODE.equals(error.getSQLState())) {
+                throw error;
+            }
+            throw new WharfException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the publisher needs the output plugin test_decoding to " + purpose,
+                            error)
+                    .withHint(
+                            "Install PostgreSQL's contrib modules, or create the subscription again on empty tables.");
+        }
+    }
+}
