@@ -8,6 +8,9 @@
 
 **Fix:** An update that keeps the key of a completed row causes no new read. Each row has its own minimum commit position, which ends when the row is deleted, is sent whole, or gets the update of the transaction whose value was read.
 
-**Remaining limit:** Each change of such a row's key still needs a read, so a key that changes faster than the stream follows can delay the commit.
+That left rows whose key keeps changing: each read used a key that the row no longer had. `SnapshotReader` now keeps one snapshot until the stream has passed it, so the stream reaches the key that the row has there,
+and a change after the snapshot needs no read. A batch is split at the snapshot's position, so that the next row that enters the filter does not delay the commit again.
 
-**Test:** `SubscriptionIntegrityTest.commitsWhileARowThatEnteredTheRowFilterIsUpdated`.
+**Cost:** One more connection, and a snapshot on the publisher from the first read to the next commit. It holds no lock between reads.
+
+**Test:** `SubscriptionIntegrityTest.commitsWhileARowThatEnteredTheRowFilterIsUpdated` and `commitsWhileRowsThatEnteredTheRowFilterChangeTheirKeys`.

@@ -478,6 +478,42 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         }
     }
 
+    /** Either one row keeps changing its key, or a new row enters the filter at each step and changes its key at the next. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE orders SET tenant = tenant + 1 WHERE id = 1",
+                "UPDATE orders SET tenant = tenant + 1 WHERE id IN (step, step + 1)"
+            })
+    void commitsWhileRowsThatEnteredTheRowFilterChangeTheirKeys(String updateSql) throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource("CREATE SEQUENCE stop_signal; CREATE TABLE unpublished (id int)");
+        try (ExecutorService executor = Executors.newSingleThreadExecutor();
+                Connection writer = postgres.connect(databaseName)) {
+            Future<?> load = executor.submit(() -> {
+                TestCluster.executeSql(writer, """
+                        DO $$ DECLARE step int := 1; BEGIN WHILE NOT (SELECT is_called FROM stop_signal) LOOP
+                            INSERT INTO orders VALUES (step + 2, 1, repeat(md5(step::text), 100)); %s;
+                            COMMIT; step := step + 1;
+                            FOR index IN 1..10 LOOP INSERT INTO unpublished SELECT 1 FROM pg_sleep(0.001); COMMIT; END LOOP;
+                        END LOOP; END $$""".formatted(updateSql));
+                return true;
+            });
+            try {
+                await().atMost(TIMEOUT).until(() -> TestCluster.queryLong(source, "SELECT count(*) FROM orders") > 5);
+                alterSubscription("ENABLE");
+                awaitMarker();
+                awaitMarker();
+            } finally {
+                executeOnSource("SELECT nextval('stop_signal')");
+            }
+            load.get();
+        }
+        awaitSameRows("SELECT id, tenant, md5(note) FROM orders WHERE tenant > 1");
+        assertThat(readRows(target, "SELECT apply_error_count FROM pg_stat_subscription_stats"))
+                .containsExactly("0");
+    }
+
     /** Leaves the subscription disabled. The rows 1 and 2 have large values, and are outside the filter. */
     private void subscribeToFilteredOrders() throws SQLException {
         executeOnBoth(

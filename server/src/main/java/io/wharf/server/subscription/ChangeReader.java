@@ -26,9 +26,23 @@ final class ChangeReader {
     private static final long IDLE_BATCH_NANOS = Duration.ofSeconds(10).toNanos();
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
-    /** {@code end} is null if the batch ends inside a transaction. */
+    /** {@code end} is null if the batch ends inside a transaction. {@code boundaries} precede the transactions that begin in it. */
     record Batch(
-            List<ChangeDecoder.Message> changes, @Nullable BatchEnd end) {}
+            List<ChangeDecoder.Message> changes, @Nullable BatchEnd end, List<Boundary> boundaries) {
+        /** Splits the batch before its first transaction that commits at or after {@code position}, unless that is 0. */
+        List<Batch> splitAtPosition(long position) {
+            return boundaries.stream()
+                    .filter(boundary -> position != 0 && boundary.end().history().position() >= position)
+                    .findFirst()
+                    .map(boundary -> List.of(
+                            new Batch(changes.subList(0, boundary.changeCount()), boundary.end(), List.of()),
+                            new Batch(changes.subList(boundary.changeCount(), changes.size()), end, List.of())))
+                    .orElse(List.of(this));
+        }
+    }
+
+    /** The batch can also have {@code end} after its first {@code changeCount} changes. */
+    record Boundary(int changeCount, BatchEnd end) {}
 
     /** {@code sourceMicros} is the publisher's time of the last commit, or of the last keepalive message if the batch {@code isIdle}. */
     record BatchEnd(StreamHistory history, long sourceMicros, boolean isIdle) {}
@@ -106,6 +120,7 @@ final class ChangeReader {
     /** Without changes, it returns an empty batch from time to time, whose position lets the publisher discard its log. */
     Batch readBatch(BooleanSupplier isConsumerBusy) throws SQLException, InterruptedException {
         List<ChangeDecoder.Message> changes = new ArrayList<>();
+        List<Boundary> boundaries = new ArrayList<>();
         BatchEnd end = null;
         long sizeBytes = 0;
         boolean continuesTransaction = transaction != null;
@@ -117,7 +132,14 @@ final class ChangeReader {
                 isTransactionUnexpected = !precedesVerifiedPosition(ReplicationStream.getChangePosition(input));
             }
             switch (input == null ? null : decodeMessage(input)) {
-                case ChangeDecoder.Begin begin -> beginTransaction(begin);
+                case ChangeDecoder.Begin begin -> {
+                    beginTransaction(begin);
+                    if (isNewTransaction() && begin.commitPosition() < bounds.endPosition()) {
+                        boundaries.add(new Boundary(
+                                changes.size(),
+                                new BatchEnd(history.advanceTo(begin.commitPosition()), begin.commitMicros(), false)));
+                    }
+                }
                 case ChangeDecoder.Commit commit -> {
                     requireSameHistory(!isTransactionUnexpected);
                     if (isNewTransaction()) {
@@ -151,7 +173,7 @@ final class ChangeReader {
                 if (!isNewTransaction()) {
                     stream.getInput().releaseMemory();
                 } else if (sizeBytes >= MAX_BATCH_BYTES) {
-                    return new Batch(changes, null);
+                    return new Batch(changes, null, boundaries);
                 }
             } else {
                 advanceSentPosition(stream.getSentPosition());
@@ -163,12 +185,12 @@ final class ChangeReader {
                             || sentPosition >= bounds.endPosition()
                             || sizeBytes >= MAX_BATCH_BYTES / 2
                             || (elapsedNanos >= BATCH_NANOS && !isBusy)) {
-                        return endBatch(changes, end);
+                        return endBatch(changes, end, boundaries);
                     }
                 } else if (sentPosition >= bounds.endPosition()
                         || (input == null && stream.isResponsive() && isIdleBatchDue(elapsedNanos))) {
                     history = history.advanceTo(Math.min(sentPosition, bounds.endPosition()));
-                    return endBatch(changes, new BatchEnd(history, stream.getSentMicros(), true));
+                    return endBatch(changes, new BatchEnd(history, stream.getSentMicros(), true), boundaries);
                 }
             }
             if (input == null) {
@@ -199,9 +221,9 @@ final class ChangeReader {
         return sentPosition >= position && batchPosition < position;
     }
 
-    private Batch endBatch(List<ChangeDecoder.Message> changes, BatchEnd end) {
+    private Batch endBatch(List<ChangeDecoder.Message> changes, BatchEnd end, List<Boundary> boundaries) {
         batchPosition = end.history().position();
-        return new Batch(changes, end);
+        return new Batch(changes, end, boundaries);
     }
 
     private ChangeDecoder.@Nullable Message decodeMessage(ByteBuffer input) {

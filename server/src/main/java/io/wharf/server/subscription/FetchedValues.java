@@ -4,20 +4,18 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Completes the rows that an update moves into a row filter. They arrive as inserts without the large values that the update has not
- * changed, and the publisher only has the current values. Those are right once the stream has reached the time of their read, or
+ * changed, and the publisher only has the current values. Those are right once the stream has reached the snapshot of their read, or
  * the transaction that wrote them, so no commit is allowed until then while the row exists. One thread at a time uses it.
  */
-final class FetchedValues {
+final class FetchedValues implements AutoCloseable {
     private record RowKey(int oid, List<@Nullable String> values) {}
 
     private record AbsentValue(TableName table, String columnName) {}
@@ -25,16 +23,16 @@ final class FetchedValues {
     /** {@code position} follows the read. {@code transactionId} has written the row that was read, or is 0 if there was none. */
     private record PendingRead(long position, int transactionId) {}
 
-    private final PublisherCatalog publisher;
-    /** The rows that were completed since the last commit, or could not be. */
-    private final Set<RowKey> keys = new HashSet<>();
+    private final SnapshotReader reader;
+    /** The rows that were completed since the last commit, or could not be, with the snapshots of their reads. */
+    private final Map<RowKey, SnapshotReader.Snapshot> snapshotsByKey = new HashMap<>();
     /** The rows that are not inserted. A later change must delete them, or supply the value. */
     private final Map<RowKey, AbsentValue> absentValues = new HashMap<>();
     /** The reads that may have seen a later state than the applied one. */
     private final Map<RowKey, PendingRead> pendingReads = new HashMap<>();
 
-    FetchedValues(PublisherCatalog publisher) {
-        this.publisher = publisher;
+    FetchedValues(SnapshotReader reader) {
+        this.reader = reader;
     }
 
     /** Returns the position that the stream must reach before the next commit. */
@@ -45,15 +43,20 @@ final class FetchedValues {
                 .orElse(0);
     }
 
-    /** Returns whether {@code change} updates a completed row without changing its key, so that the earlier read still applies to it. */
+    /** Returns whether {@code change} updates a completed row after its read or without changing its key, so that the earlier read still applies to it. */
     boolean retainRow(ChangeDecoder.RowChange change) {
         List<@Nullable String> oldRow = change.oldRow();
         List<@Nullable String> newRow = change.newRow();
-        if (keys.isEmpty() || oldRow == null || newRow == null || !newRow.contains(ChangeDecoder.UNCHANGED)) {
+        if (snapshotsByKey.isEmpty() || oldRow == null || newRow == null || !newRow.contains(ChangeDecoder.UNCHANGED)) {
             return false;
         }
         RowKey key = createKey(change.relation(), oldRow);
-        if (!keys.contains(key) || absentValues.containsKey(key) || !key.equals(createKey(change.relation(), newRow))) {
+        SnapshotReader.Snapshot snapshot = snapshotsByKey.get(key);
+        if (snapshot == null || absentValues.containsKey(key)) {
+            return false;
+        } else if (snapshot.excludesTransaction(change.transactionId())) {
+            return removeRow(change.relation(), oldRow);
+        } else if (!key.equals(createKey(change.relation(), newRow))) {
             return false;
         }
         PendingRead read = pendingReads.get(key);
@@ -65,17 +68,17 @@ final class FetchedValues {
 
     /** Returns whether {@code oldRow} had fetched values. Its key may have belonged to another row at the time of their read. */
     boolean removeRow(ChangeDecoder.Relation relation, List<@Nullable String> oldRow) {
-        if (keys.isEmpty()) {
+        if (snapshotsByKey.isEmpty()) {
             return false;
         }
         RowKey key = createKey(relation, oldRow);
         absentValues.remove(key);
         pendingReads.remove(key);
-        return keys.remove(key);
+        return snapshotsByKey.remove(key) != null;
     }
 
     void removeTable(int oid) {
-        keys.removeIf(key -> key.oid() == oid);
+        snapshotsByKey.keySet().removeIf(key -> key.oid() == oid);
         absentValues.keySet().removeIf(key -> key.oid() == oid);
         pendingReads.keySet().removeIf(key -> key.oid() == oid);
     }
@@ -85,7 +88,6 @@ final class FetchedValues {
         ChangeDecoder.Relation relation = change.relation();
         List<@Nullable String> sentRow = Objects.requireNonNull(change.newRow());
         RowKey key = createKey(relation, sentRow);
-        keys.add(key);
         List<@Nullable String> row = new ArrayList<>(sentRow);
         long sizeBytes = 0;
         boolean mayBeLater = false;
@@ -94,12 +96,13 @@ final class FetchedValues {
             if (!ChangeDecoder.UNCHANGED.equals(row.get(index))) {
                 continue;
             }
-            Optional<PublisherCatalog.Value> value = publisher.fetchValue(relation, sentRow, index);
+            Optional<SnapshotReader.Value> value = reader.fetchValue(change, index);
+            snapshotsByKey.put(key, reader.getSnapshot());
             if (value.isEmpty()) {
                 absentValues.put(
                         key,
                         new AbsentValue(relation.name(), relation.columnNames().get(index)));
-                pendingReads.put(key, new PendingRead(publisher.readInsertPosition(), 0));
+                pendingReads.put(key, new PendingRead(reader.getSnapshot().position(), 0));
                 return Optional.empty();
             }
             sizeBytes += value.get().text().length();
@@ -111,7 +114,7 @@ final class FetchedValues {
             mayBeLater |= transactionId != change.transactionId();
         }
         if (mayBeLater) {
-            pendingReads.put(key, new PendingRead(publisher.readInsertPosition(), transactionId));
+            pendingReads.put(key, new PendingRead(reader.getSnapshot().position(), transactionId));
         }
         return Optional.of(row);
     }
@@ -126,8 +129,14 @@ final class FetchedValues {
                                     .formatted(absent.table().formatSql(), absent.columnName()))
                     .withHint("Use REPLICA IDENTITY FULL on the publisher, and copy the table again.");
         }
-        keys.clear();
+        snapshotsByKey.clear();
         pendingReads.clear();
+        reader.endSnapshot();
+    }
+
+    @Override
+    public void close() {
+        reader.close();
     }
 
     private static RowKey createKey(ChangeDecoder.Relation relation, List<@Nullable String> row) {

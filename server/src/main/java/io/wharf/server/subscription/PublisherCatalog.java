@@ -1,19 +1,16 @@
 package io.wharf.server.subscription;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the publisher's current state while the replication connection streams. It connects at its first use. One thread at a time uses it. */
 final class PublisherCatalog implements AutoCloseable {
-    /** {@code transactionId} has written the row. */
-    record Value(String text, int transactionId) {}
-
     private final Subscription subscription;
     private @Nullable Publisher publisher;
 
@@ -57,37 +54,8 @@ final class PublisherCatalog implements AutoCloseable {
                             mod(lsn - '0/0', current_setting('wal_block_size')::int) page_offset""").getFirst().getFirst());
     }
 
-    /** Returns the current text in the column {@code columnIndex} of the row with the key of {@code row}, unless it is NULL or the row is gone. */
-    Optional<Value> fetchValue(ChangeDecoder.Relation relation, List<@Nullable String> row, int columnIndex) {
-        TableName name = listTableNames(List.of(relation.oid()), List.of()).get(relation.oid());
-        if (name == null || relation.keyIndexes().isEmpty()) {
-            return Optional.empty();
-        }
-        return runSql(
-                        """
-                        SELECT octet_length(v), x, CASE WHEN octet_length(v) <= %d THEN v ELSE '' END
-                        FROM (SELECT concat(%s), xmin FROM %s %s WHERE %2$s IS DISTINCT FROM NULL AND %s OFFSET 0) s (v, x)""".formatted(
-                                MessageInput.MAX_MESSAGE_BYTES,
-                                TableName.quoteName(relation.columnNames().get(columnIndex)),
-                                isPartitioned(relation.oid()) ? "" : "ONLY",
-                                name.formatSql(),
-                                relation.keyIndexes().stream()
-                                        .map(index -> TableName.quoteName(
-                                                        relation.columnNames().get(index)) + " = ?")
-                                        .collect(Collectors.joining(" AND "))),
-                        relation.keyIndexes().stream().map(row::get).toArray(String[]::new))
-                .stream()
-                .findAny()
-                .map(result -> {
-                    int sizeBytes = Integer.parseInt(result.getFirst());
-                    if (sizeBytes > MessageInput.MAX_MESSAGE_BYTES) {
-                        throw MessageInput.createSizeError(name, sizeBytes);
-                    }
-                    return new Value(result.getLast(), Integer.parseUnsignedInt(result.get(1)));
-                });
-    }
-
-    private List<List<String>> runSql(String sql, String... parameters) {
+    @CanIgnoreReturnValue
+    List<List<String>> runSql(String sql, String... parameters) {
         try {
             if (publisher == null) {
                 publisher = new Publisher(subscription, false);

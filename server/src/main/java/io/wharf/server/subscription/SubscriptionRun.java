@@ -66,7 +66,7 @@ final class SubscriptionRun implements AutoCloseable {
         this.store = new SubscriptionStore(session);
         this.publisherCatalog = new PublisherCatalog(entry.definition());
         this.mapping = new TableMapping(entry.definition().tables(), session, publisherCatalog);
-        this.fetchedValues = new FetchedValues(publisherCatalog);
+        this.fetchedValues = new FetchedValues(new SnapshotReader(entry.definition(), publisherCatalog));
         this.applier = new ChangeApplier(session, mapping, publisherCatalog, fetchedValues);
         this.isolationPosition = isolationPosition;
         this.progressListener = progressListener;
@@ -368,7 +368,13 @@ final class SubscriptionRun implements AutoCloseable {
                     source.requirePublications();
                 }
             }
-            application = executor.submit(() -> applyBatch(changes, batch), true);
+            application = executor.submit(
+                    () -> {
+                        // A later transaction may need a later snapshot, which would delay the commit again.
+                        batch.splitAtPosition(fetchedValues.getMinCommitPosition())
+                                .forEach(part -> applyBatch(changes, part));
+                    },
+                    true);
             ChangeReader.BatchEnd end = batch.end();
             boolean isLast = end != null && end.history().position() >= endPosition;
             if (isLast || input.hasChargedMemory()) {
@@ -438,6 +444,7 @@ final class SubscriptionRun implements AutoCloseable {
     public void close() {
         executor.close();
         publisherCatalog.close();
+        fetchedValues.close();
         if (reader != null) {
             reader.getStream().close();
         }
