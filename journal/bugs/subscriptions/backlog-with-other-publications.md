@@ -21,9 +21,7 @@ The new tests also showed a false "the publisher has returned to an earlier stat
 A commit during a switch now stores no transaction that the next stream must repeat.
 `ALTER SUBSCRIPTION` could also fail with 40001 when the worker had just passed a switch; it now reads the definition again.
 
-**Still open:** Before 18, a transaction is skipped if it wrote a table before that table moved to the new publication and the old one was dropped, and commits after a transaction with a later change.
-Only the dropped publication has it, and a stream with that one fails at each later transaction. Probing past each of them takes about a dozen streams, and nothing tells when the last older transaction has ended, so that search runs only while the new publication is absent too.
-`Postgres17SubscriptionTest.keepsATransactionThatIsOpenWhileItsTableMovesFromADroppedPublication` is expected to fail. Dropping the old publication after `SET PUBLICATION` avoids it.
+A transaction that was open while its table moved had [a cause of its own](open-transaction-of-moved-table.md).
 
 **Cost:** Each such statement needs a temporary slot and waits for the publisher's open write transactions. A backlog with several publications is decoded once more.
 Lists that differ in both columns and row filters can need new streams for each transaction. During a switch, only the positions show a reverted publisher.

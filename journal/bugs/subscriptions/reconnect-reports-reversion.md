@@ -6,9 +6,15 @@
 
 **Cause:** The publisher sends that transaction only because a later change has filled its cache of publications. A new stream that starts at the transaction omits it, while `ChangeReader` expects its repetition. `SubscriptionRun` waives that check only during a switch of publications.
 
-**Fix:** A stream may omit the last applied transaction if a publication is newer than the slot's position, and the publisher started before that transaction and has never replayed a log. Such a server has not been restored or promoted since. Any other transaction before the applied position still stops the subscription.
+The reverse happens after a table is removed: the first stream omits the transaction, and a new one sends it before the applied position.
 
-**Remaining limits:** The false stop remains if the publisher has restarted since that transaction, is a standby, or last started with a recovery. It also remains if the change only removed a table from the publication.
-A cold copy of the publisher that already ran at that transaction passes for the original if it also has a recent publication, has passed the applied position, and has no published transaction in the verified range.
+**Failed attempt:** A stream could omit the last transaction if a publication was recent, and the publisher had run since that transaction without a recovery. The false stop remained after a restart and on a standby.
+A cold copy that was already running passed for the original, and its earlier commits were skipped.
 
-**Test:** `PublicationSwitchTest.reconnectsAfterATransactionThatWasOpenWhileItsPublicationChanged`; `SubscriptionIntegrityTest.stopsIfThePublisherReturnsToABackupAndChangesItsPublication` shows that a restore is still noticed.
+**Fix:** The publisher's log decides. If a stream omits the last applied transaction, `CommitInspector` looks for a commit with its position and time, through the `test_decoding` plugin, which has no such cache.
+An additional transaction is accepted if it has a change from before the verified position. It was open then, and a restore would have aborted it.
+
+**Cost:** A reconnect whose stream omits that transaction needs the plugin, a free slot and another connection. Without them the subscription reports that and retries. No stored format changes.
+
+**Test:** In `PublicationSwitchTest`, `reconnectsAfterATransactionThatWasOpenWhileItsPublicationChanged`, `continuesIfARestartedPublisherOmitsTheLastTransaction` and `continuesIfANewStreamAddsATransactionOfARemovedTable`.
+In `SubscriptionIntegrityTest`, `stopsIfThePublisherIsReplacedByARunningColdCopy` and `stopsIfThePublisherReturnsToABackupAndChangesItsPublication`.
