@@ -12,6 +12,7 @@ Each of them begins a stream of its own. Before 18, no stream can send one that 
 Probing past each later transaction with pgoutput was rejected: it takes about a dozen streams for each, and nothing tells when the last older one has ended.
 
 **Remaining limit:** The catalog shows no change of a publication that has been dropped since. The search therefore does not run for a move between two publications that are both gone.
+`Postgres17SubscriptionTest.keepsATransactionThatIsOpenWhileItsTableMovesBetweenTwoDroppedPublications` is expected to fail.
 
 **Cost:** In that case only, the publisher needs the plugin and a free slot, and decodes the backlog into temporary files once for each range. Each older transaction adds a range. The slot does not advance until the switch has ended.
 

@@ -2,6 +2,7 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -84,5 +85,44 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
 
         awaitError("Create the subscription again");
         assertThat(readRows(target, "TABLE orders")).containsExactly("1", "2");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the number of failed streams")
+    void opensNoStreamForEachTransactionAfterAnAddedPublicationIsDropped() throws SQLException {
+        int transactionCount = 40;
+        executeOnSource("CREATE PUBLICATION intermediate FOR TABLE markers, orders");
+        alterSubscription("SET PUBLICATION intermediate WITH (refresh = false)");
+        insertOrders(1, 1);
+        executeOnSource("CREATE PUBLICATION third FOR TABLE markers, orders");
+        alterSubscription("SET PUBLICATION third WITH (refresh = false)");
+        executeOnSource("DROP PUBLICATION intermediate");
+        insertOrders(2, 1 + transactionCount);
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+        long failureCount = TestCluster.queryLong(source, """
+                SELECT regexp_count(pg_read_file('../server.log'), 'ERROR: +publication "intermediate" does not exist')""");
+        assertThat(failureCount).as("the number of failed streams").isLessThan(transactionCount);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the rows of the publisher")
+    void keepsATransactionThatIsOpenWhileItsTableMovesBetweenTwoDroppedPublications() throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
+            executeOnSource("ALTER PUBLICATION second ADD TABLE orders; DROP PUBLICATION changes");
+            executeOnSource("INSERT INTO markers VALUES (0)");
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        insertOrders(2, 2);
+        alterSubscription("SET PUBLICATION second");
+        executeOnSource("CREATE PUBLICATION third FOR TABLE markers, orders");
+        alterSubscription("SET PUBLICATION third");
+        executeOnSource("DROP PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
     }
 }

@@ -31,6 +31,9 @@ import org.postgresql.util.ServerErrorMessage;
 record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long endPosition) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
     private static final long INITIAL_STEP_BYTES = 64;
+    /** A commit record is longer, so a step of this size passes the start of at most one. */
+    private static final long MIN_STEP_BYTES = 32;
+
     private static final long NO_FAILURE = -1;
     private static final int MAX_COUNTED_TRANSACTIONS = 10_000;
 
@@ -248,12 +251,12 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
             long candidateFailure = findImmediateFailure(name, candidate);
             if (candidateFailure == failure) {
                 start = candidate;
-                stepBytes = hasUpperBound ? Math.max(1, stepBytes / 2) : 2 * stepBytes;
+                stepBytes = hasUpperBound ? Math.max(MIN_STEP_BYTES, stepBytes / 2) : 2 * stepBytes;
             } else if (exists && candidateFailure > start) {
                 start = Math.min(candidateFailure, endPosition);
                 failure = findImmediateFailure(name, start);
-                stepBytes = hasUpperBound ? Math.max(1, stepBytes / 2) : 2 * stepBytes;
-            } else if (stepBytes == 1) {
+                stepBytes = hasUpperBound ? Math.max(MIN_STEP_BYTES, stepBytes / 2) : 2 * stepBytes;
+            } else if (stepBytes == MIN_STEP_BYTES) {
                 start = candidate;
                 failure = candidateFailure;
                 stepBytes = INITIAL_STEP_BYTES;

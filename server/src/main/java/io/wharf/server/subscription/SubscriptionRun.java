@@ -239,7 +239,9 @@ final class SubscriptionRun implements AutoCloseable {
         List<String> alteringIds =
                 publisher.hasAbsentPublication(names) ? publisher.listAlteringTransactions(names) : List.of();
         retainsSlotPosition = !alteringIds.isEmpty();
-        if (retainsSlotPosition) {
+        // Before PostgreSQL 18, a range that has a dropped publication ends before the first change after the drop.
+        if (retainsSlotPosition
+                && (publisher.skipsAbsentPublications() || !range.publicationNames().containsAll(names))) {
             range = probe.endAtOlderTransaction(range, names, alteringIds, position);
         }
         publisher.releaseSlot(entry);
