@@ -32,7 +32,8 @@ final class ChangeReader {
         /** Splits the batch before its first transaction that commits at or after {@code position}, unless that is 0. */
         List<Batch> splitAtPosition(long position) {
             return boundaries.stream()
-                    .filter(boundary -> position != 0 && boundary.end().history().position() >= position)
+                    .filter(boundary ->
+                            position != 0 && boundary.end().history().position() >= position)
                     .findFirst()
                     .map(boundary -> List.of(
                             new Batch(changes.subList(0, boundary.changeCount()), boundary.end(), List.of()),

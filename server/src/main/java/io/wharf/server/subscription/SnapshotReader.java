@@ -99,22 +99,26 @@ final class SnapshotReader implements AutoCloseable {
     }
 
     private Optional<Value> readValue(ChangeDecoder.Relation relation, List<@Nullable String> row, int columnIndex) {
-        TableName name = catalog.listTableNames(List.of(relation.oid()), List.of()).get(relation.oid());
+        TableName name =
+                catalog.listTableNames(List.of(relation.oid()), List.of()).get(relation.oid());
         if (name == null || relation.keyIndexes().isEmpty()) {
             return Optional.empty();
         }
-        return snapshotSession.runSql(
+        return snapshotSession
+                .runSql(
                         """
                         SELECT octet_length(v), x, CASE WHEN octet_length(v) <= %d THEN v ELSE '' END
                         FROM (SELECT concat(%s), xmin FROM %s %s WHERE %2$s IS DISTINCT FROM NULL AND %s OFFSET 0) s (v, x)""".formatted(
-                                MessageInput.MAX_MESSAGE_BYTES,
-                                TableName.quoteName(relation.columnNames().get(columnIndex)),
-                                catalog.isPartitioned(relation.oid()) ? "" : "ONLY",
-                                name.formatSql(),
-                                relation.keyIndexes().stream()
-                                        .map(index -> TableName.quoteName(
-                                                        relation.columnNames().get(index)) + " = ?")
-                                        .collect(Collectors.joining(" AND "))) + RELEASE_LOCKS_SQL,
+                                        MessageInput.MAX_MESSAGE_BYTES,
+                                        TableName.quoteName(
+                                                relation.columnNames().get(columnIndex)),
+                                        catalog.isPartitioned(relation.oid()) ? "" : "ONLY",
+                                        name.formatSql(),
+                                        relation.keyIndexes().stream()
+                                                .map(index -> TableName.quoteName(relation.columnNames()
+                                                                .get(index)) + " = ?")
+                                                .collect(Collectors.joining(" AND ")))
+                                + RELEASE_LOCKS_SQL,
                         relation.keyIndexes().stream().map(row::get).toArray(String[]::new))
                 .stream()
                 .findAny()

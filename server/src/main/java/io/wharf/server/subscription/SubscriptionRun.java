@@ -241,7 +241,8 @@ final class SubscriptionRun implements AutoCloseable {
         retainsSlotPosition = !alteringIds.isEmpty();
         // Before PostgreSQL 18, a range that has a dropped publication ends before the first change after the drop.
         if (retainsSlotPosition
-                && (publisher.skipsAbsentPublications() || !range.publicationNames().containsAll(names))) {
+                && (publisher.skipsAbsentPublications()
+                        || !range.publicationNames().containsAll(names))) {
             range = probe.endAtOlderTransaction(range, names, alteringIds, position);
         }
         publisher.releaseSlot(entry);
