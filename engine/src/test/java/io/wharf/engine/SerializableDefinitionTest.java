@@ -60,7 +60,10 @@ class SerializableDefinitionTest extends EngineTestBase {
         "INSERT INTO children VALUES (1), DELETE FROM parents, ALTER TABLE children ALTER CONSTRAINT fk NOT ENFORCED",
         "INSERT INTO children VALUES (1), DELETE FROM parents, ALTER TABLE children DROP CONSTRAINT fk",
         "DELETE FROM parents, INSERT INTO children VALUES (1), ALTER TABLE children DROP CONSTRAINT fk",
-        "INSERT INTO children VALUES (1), INSERT INTO children VALUES (1), DROP INDEX one_child"
+        "INSERT INTO children VALUES (1), INSERT INTO children VALUES (1), DROP INDEX one_child",
+        "INSERT INTO children VALUES (1), DELETE FROM parents, ALTER TABLE children RENAME CONSTRAINT fk TO renamed",
+        "DELETE FROM parents, INSERT INTO children VALUES (1), ALTER TABLE children RENAME CONSTRAINT fk TO renamed",
+        "INSERT INTO children VALUES (1), INSERT INTO children VALUES (1), ALTER INDEX one_child RENAME TO renamed"
     })
     void countsCheckOfRemovedConstraintAsRead(String write, String concurrentWrite, String ddl) {
         local.execute("CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1);"
@@ -69,6 +72,18 @@ class SerializableDefinitionTest extends EngineTestBase {
         remote.execute(BEGIN + write);
         local.execute(BEGIN + "TABLE children; TABLE parents;" + concurrentWrite + "; COMMIT");
         remote.expectError(ddl + "; COMMIT", "40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ALTER TABLE children RENAME CONSTRAINT fk TO renamed", "ALTER INDEX one_child RENAME TO renamed"})
+    void renamingAConstraintIsNoRead(String ddl) {
+        local.execute("CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1);"
+                + "CREATE TABLE children (parent_id int CONSTRAINT fk REFERENCES parents);"
+                + "CREATE UNIQUE INDEX one_child ON children (parent_id)");
+        remote.execute(BEGIN + "INSERT INTO children VALUES (1)");
+        local.execute("INSERT INTO parents VALUES (2); INSERT INTO children VALUES (2)");
+        remote.execute(ddl + "; COMMIT");
+        assertThat(remote.query("TABLE children ORDER BY 1")).containsExactly("1", "2");
     }
 
     @Test

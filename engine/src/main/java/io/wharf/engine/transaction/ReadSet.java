@@ -105,7 +105,7 @@ final class ReadSet {
         for (TableReference reference : before.listChangedReferences(Workspace.begin(state))) {
             if (newCatalog.listReferences(reference.child().id()).stream()
                     .noneMatch(kept -> kept.child().id() == reference.child().id()
-                            && kept.key().equals(reference.key()))) {
+                            && kept.key().withName(reference.key().name()).equals(reference.key()))) {
                 recordTable(reference.child().id(), state);
                 recordTable(reference.parent().id(), state);
             }
@@ -115,8 +115,10 @@ final class ReadSet {
                     && before.changesTable(table.id())
                     && newCatalog.findRelation(table.id()).orElse(null) instanceof TableDefinition altered
                     && table.indexes().stream()
-                            .anyMatch(index ->
-                                    index.isUnique() && !altered.indexes().contains(index))) {
+                            .anyMatch(index -> index.isUnique()
+                                    && altered.indexes().stream()
+                                            .noneMatch(kept ->
+                                                    kept.withName(index.name()).equals(index)))) {
                 recordTable(table.id(), state);
             }
         }
