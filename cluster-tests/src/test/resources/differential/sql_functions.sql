@@ -42,3 +42,16 @@ SELECT * FROM v;
 UPDATE t SET x = sum_above(0); -- refused
 CREATE FUNCTION read_as_owner() RETURNS int LANGUAGE sql SECURITY DEFINER RETURN 1; -- refused
 CREATE FUNCTION delete_rows() RETURNS int LANGUAGE sql AS 'DELETE FROM t RETURNING id'; -- refused
+-- A body that groups by a primary key depends on it, unless the body is a string.
+CREATE TABLE keyed_weights (id int PRIMARY KEY, weight int);
+INSERT INTO keyed_weights VALUES (1, 2);
+CREATE FUNCTION get_keyed_weight() RETURNS int STABLE RETURN (SELECT weight FROM keyed_weights GROUP BY id);
+CREATE FUNCTION list_keyed_weights(minimum int) RETURNS SETOF int LANGUAGE sql STABLE BEGIN ATOMIC SELECT weight FROM keyed_weights WHERE id >= minimum GROUP BY id; END;
+CREATE FUNCTION sum_keyed_weights() RETURNS bigint STABLE RETURN (SELECT sum(weight) FROM keyed_weights GROUP BY id);
+CREATE FUNCTION read_keyed_weight() RETURNS int LANGUAGE sql STABLE AS 'SELECT weight FROM keyed_weights GROUP BY id';
+CREATE VIEW keyed_weight AS SELECT get_keyed_weight();
+ALTER TABLE keyed_weights DROP CONSTRAINT keyed_weights_pkey;
+SELECT * FROM keyed_weight, list_keyed_weights(0);
+ALTER TABLE keyed_weights DROP CONSTRAINT keyed_weights_pkey CASCADE;
+SELECT proname FROM pg_proc WHERE proname LIKE '%keyed_weight%' ORDER BY 1;
+SELECT sum_keyed_weights(), to_regclass('keyed_weight') IS NULL;

@@ -275,12 +275,16 @@ final class BindContext {
         keyDependentSymbols.add(symbol);
     }
 
-    /** Returns the views that are valid only while the table {@code tableId} has its primary key. */
+    /** Returns the views and functions that are valid only while the table {@code tableId} has its primary key. */
     List<RelationDefinition> listViewsUsingPrimaryKey(long tableId) {
         return environment.catalog().getRelations().stream()
-                .filter(relation -> relation.describeAsView() instanceof ViewDefinition view
-                        && view.dependencyIds().contains(tableId)
-                        && dependsOnPrimaryKey(view, tableId))
+                .filter(relation -> relation instanceof FunctionDefinition function
+                        ? function.readsRelation(tableId)
+                                && ViewTexts.listGroupedTables(function, environment.catalog()).stream()
+                                        .anyMatch(table -> table.id() == tableId)
+                        : relation.describeAsView() instanceof ViewDefinition view
+                                && view.dependencyIds().contains(tableId)
+                                && dependsOnPrimaryKey(view, tableId))
                 .toList();
     }
 

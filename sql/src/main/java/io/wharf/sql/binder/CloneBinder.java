@@ -233,8 +233,8 @@ final class CloneBinder {
         if (!keyViews.isEmpty()) {
             throw new WharfException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                    "cannot restore table \"%s\" because view \"%s\" depends on its later primary key"
-                            .formatted(past.name(), keyViews.getFirst().name()));
+                    "cannot restore table \"%s\" because %s depends on its later primary key"
+                            .formatted(past.name(), DropBinder.describeRelation(keyViews.getFirst())));
         }
         Set<Integer> columnIds = past.columns().stream()
                 .filter(column -> current.columns().stream()
