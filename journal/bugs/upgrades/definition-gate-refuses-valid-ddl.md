@@ -7,9 +7,10 @@
 - `CREATE TABLE AS` or a materialized view with an outer join and a column of a `NOT NULL` domain, even from the preserved input.
 - A grouped view that passes a key or an aggregate to a SQL function with a subquery, such as `SELECT get_label(id), count(*) FROM loads GROUP BY id`.
 
-**Cause.** Two checks of [the gate for stored definitions](stored-signature-of-new-release.md) are wider than the constructs that earlier releases lack. `DefinitionVersions.checkQueryColumns` does not test
+**Cause.** Two checks of [the gate for stored definitions](stored-signature-of-new-release.md) are wider than the constructs that earlier releases lack. `DefinitionVersions.checkQueryColumns` did not test
 whether the column is on a nullable side. `Aggregation.rewriteOverGroups` refuses each such call, also if its arguments are grouped.
 
-**Fix.** A grouped call is refused only if it, or a computed part of an argument, is a key; `FormatGateTest` shows that. The outer join is open, and no fix was tried. Until then, cast the column to its base type, or finalize the upgrade first.
+**Fix.** A grouped call is refused only if it, or a computed part of an argument, is a key; `FormatGateTest` shows that. A column of a domain is refused only if `NullExtendedSymbols` finds that it may derive from a nullable input, a subquery or a recursive table.
+Such a column is still refused if a condition or `coalesce` removes its NULLs.
 
-**Test.** `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization` is expected to fail.
+**Test.** `FormatGateTest.refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks`, and `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization`.

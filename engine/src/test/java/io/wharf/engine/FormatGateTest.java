@@ -113,6 +113,12 @@ class FormatGateTest {
         List<String> versionSixStatements = List.of(
                 "ALTER TABLE t ADD CHECK (c <> '10.1.2.3/8')",
                 "CREATE TABLE joined AS SELECT a FROM (SELECT 1) one LEFT JOIN (SELECT 1::amount AS a) other ON false",
+                "CREATE TABLE right_joined AS SELECT max(amount)::amount FROM amounts RIGHT JOIN (SELECT 1) one ON true",
+                "CREATE TABLE full_joined AS SELECT amount FROM amounts FULL JOIN t ON false",
+                "CREATE TABLE united AS TABLE amounts UNION SELECT amount FROM t LEFT JOIN amounts ON false",
+                "CREATE TABLE nested AS SELECT (SELECT amount FROM t LEFT JOIN amounts ON false)",
+                "CREATE TABLE common AS WITH w AS (SELECT amount FROM t LEFT JOIN amounts ON false) TABLE w UNION TABLE w",
+                "CREATE TABLE passed AS SELECT item.a FROM t LEFT JOIN amounts ON false, LATERAL (SELECT amount AS a) item",
                 "CREATE VIEW grouped AS SELECT count_rows(n) FROM t GROUP BY count_rows(n)",
                 "CREATE VIEW shifted AS SELECT count_rows(n + 1) FROM t GROUP BY n + 1",
                 "CREATE VIEW summed AS SELECT sum_value(n) FROM t",
@@ -132,6 +138,9 @@ class FormatGateTest {
                         CREATE VIEW paths AS SELECT j @? 'strict $.a_1[0 to last].** ? (@."b\\n" >= 1.5e3 && @ != $x)' FROM t;
                         CREATE TABLE computed AS SELECT gcd(4.0, 2), '10.1.2'::cidr; CREATE DOMAIN amount int NOT NULL;
                         CREATE TABLE amounts AS SELECT 1::amount;
+                        CREATE TABLE preserved AS SELECT amount, s FROM amounts LEFT JOIN t ON false;
+                        CREATE MATERIALIZED VIEW totals AS SELECT amount, sum(n), count(*)::amount AS row_count FROM t RIGHT JOIN amounts ON false GROUP BY 1;
+                        CREATE TABLE repeated AS WITH w AS (SELECT amount, s FROM amounts LEFT JOIN t ON false) TABLE w UNION ALL TABLE w;
                         CREATE FUNCTION count_rows(minimum numeric) RETURNS bigint STABLE RETURN (SELECT count(*) FROM t WHERE n > minimum);
                         CREATE VIEW counted AS SELECT count_rows(n) AS of_key, count_rows(max(n)) AS of_aggregate FROM t GROUP BY n;
                         CREATE FUNCTION sum_value(value numeric) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT sum(value) FROM t';

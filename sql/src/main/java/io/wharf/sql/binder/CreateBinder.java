@@ -292,7 +292,7 @@ final class CreateBinder {
         }
         TableDefinition table = completeDefinition.apply(defineColumns(
                 create.relation(), create.columnNames(), query, plan, DeclaredTypes.createForResult(context, plan)));
-        DefinitionVersions.checkQueryColumns(context, table);
+        DefinitionVersions.checkQueryColumns(context, table, plan);
         Command.ChangeSchema change = createRelation(
                 !table.isMaterializedView() ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW",
                 table,

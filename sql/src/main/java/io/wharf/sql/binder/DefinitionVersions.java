@@ -9,8 +9,12 @@ import io.wharf.data.format.TextFormat;
 import io.wharf.sql.function.JsonPathTokens;
 import io.wharf.sql.plan.ConstantChecker;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -51,13 +55,19 @@ final class DefinitionVersions {
         context.getEnvironment().formatCheck().accept("storing " + construct.description, construct.formatVersion);
     }
 
-    /** {@code table} gets the rows of the query that {@code context} has bound. Earlier releases check each domain at each write of a row. */
-    static void checkQueryColumns(BindContext context, TableDefinition table) {
-        if (context.mayLackRows()
-                && table.columns().stream()
-                        .flatMap(column -> new UserTypes(context).findDomain(column.domainId()).stream())
-                        .flatMap(domain -> Stream.ofNullable(domain.base()))
-                        .anyMatch(ColumnDefinition::notNull)) {
+    /** {@code table} gets the rows of {@code query}, which {@code context} has bound. Earlier releases check each domain at each write of a row. */
+    static void checkQueryColumns(BindContext context, TableDefinition table, Plan query) {
+        if (!context.mayLackRows()) {
+            return;
+        }
+        Set<Symbol> extendedSymbols = NullExtendedSymbols.collectSymbols(query);
+        List<Symbol> outputs = query.outputs();
+        if (IntStream.range(0, outputs.size())
+                .filter(index -> extendedSymbols.contains(outputs.get(index)))
+                .mapToObj(table.columns()::get)
+                .flatMap(column -> new UserTypes(context).findDomain(column.domainId()).stream())
+                .flatMap(domain -> Stream.ofNullable(domain.base()))
+                .anyMatch(ColumnDefinition::notNull)) {
             requireVersion(context, Construct.NULL_IN_DOMAIN);
         }
     }
