@@ -8,6 +8,11 @@
 
 **Fix.** `pg_depend` lists both sequences for the default, so `pg_dump` drops and sets it in separate statements. A dump of only the copy therefore restores its rows too.
 
-**Still open.** That fix helps only with `--if-exists`. `DROP DEFAULT` removes a serial column's sequence if its counter is shared, so a plain `DROP SEQUENCE` then finds none. Keeping that sequence would give its owner unchecked access to the shared counter, and has not been tried. Release e86d9ad0 fails in the same way.
+**Second fix.** That helped only with `--if-exists`, because `DROP DEFAULT` removed a serial column's sequence if its counter was shared. It was 2BP01 if a third table used that sequence.
+The sequence now remains as a stored one on the same counter, and `setval` counts it as a sharer. An unused one does not block `setval` on the original, which works after a copy's `DROP DEFAULT` as before.
 
-**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; without `--if-exists`, `RestoreKnownIssuesTest.cleanRestoreReplacesACopyOfASerialColumn`.
+A stored sequence is not checked against a grant on the source. So if a grantee's copy shares the counter with another owner, the sequence gets a new counter above the reserved values. That of a temporary copy is still dropped.
+
+**Cost.** As with `RESTART`, such a new counter ignores the values that other transactions reserve before the DDL commits.
+
+**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; `SequenceTest.sequenceOfASharedCounterOutlastsItsDefault` and `sequenceOfAGranteesCopyGetsItsOwnCounterWithoutItsDefault`.

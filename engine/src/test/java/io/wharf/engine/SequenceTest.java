@@ -128,6 +128,39 @@ class SequenceTest extends AccessTestBase {
     }
 
     @Test
+    void sequenceOfASharedCounterOutlastsItsDefault() {
+        local.execute("CREATE TABLE items (id serial); CREATE TABLE copied (LIKE items INCLUDING DEFAULTS)");
+        local.execute("ALTER TABLE copied ALTER id DROP DEFAULT");
+        assertThat(local.queryValue("SELECT nextval('copied_id_seq')")).isEqualTo("1");
+        assertThat(local.queryValue(INSERT)).isEqualTo("2");
+        local.expectError("SELECT setval('copied_id_seq', 1)", "0A000");
+        local.execute("SELECT setval('items_id_seq', 100)");
+
+        local.execute("ALTER TABLE copied ALTER id SET DEFAULT nextval('copied_id_seq')");
+        local.expectError("SELECT setval('items_id_seq', 1)", "0A000");
+        local.execute("ALTER TABLE items ALTER id SET DEFAULT nextval('items_id_seq')");
+        local.expectError("SELECT setval('items_id_seq', 1)", "0A000");
+        local.expectError("SELECT setval('copied_id_seq', 1)", "0A000");
+        assertThat(local.query("SELECT DISTINCT pg_get_expr(adbin, adrelid) FROM pg_attrdef"))
+                .hasSize(1);
+        assertThat(local.queryValue(INSERT)).isEqualTo("101");
+    }
+
+    @Test
+    void sequenceOfAGranteesCopyGetsItsOwnCounterWithoutItsDefault() {
+        local.execute(
+                expandNames(
+                        "CREATE TABLE items (id serial); GRANT SELECT, INSERT ON items TO :first; GRANT CREATE ON SCHEMA public TO :first"));
+        first.execute("CREATE TABLE copied (LIKE items INCLUDING DEFAULTS); INSERT INTO copied DEFAULT VALUES");
+        first.execute("ALTER TABLE copied ALTER id DROP DEFAULT");
+        assertThat(first.queryValue("SELECT nextval('copied_id_seq') > max(id) FROM copied"))
+                .isEqualTo("true");
+
+        first.execute("SELECT setval('copied_id_seq', 1000000)");
+        assertThat(Long.parseLong(local.queryValue(INSERT))).isLessThan(1000);
+    }
+
+    @Test
     void nextvalOnAStaleNodeFollowsARestart() {
         local.execute("CREATE SEQUENCE ids");
         TestSession staleSession = openSession(1);

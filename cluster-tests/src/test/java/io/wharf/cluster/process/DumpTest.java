@@ -303,20 +303,43 @@ class DumpTest {
                 "distinct");
     }
 
-    @Test
-    void cleanRestoreReplacesCopiesOfASerialColumn() {
+    @ParameterizedTest
+    @CsvSource({"--if-exists", "--exit-on-error"})
+    void cleanRestoreReplacesCopiesOfASerialColumn(String restoreOption) {
         Target wharf = wharfSource.createDatabase();
         wharf.runClient("psql", "-Xc", """
                 CREATE TABLE orders (id serial PRIMARY KEY, x int); INSERT INTO orders (x) VALUES (1);
-                CREATE TABLE returns (LIKE orders INCLUDING ALL); CREATE TABLE archive CLONE returns""");
+                CREATE TABLE returns (LIKE orders INCLUDING ALL); CREATE TABLE archive CLONE returns;
+                CREATE TABLE notes (id int DEFAULT nextval('returns_id_seq'))""");
         String file = directory.resolve(wharf.databaseName + ".clean").toString();
         wharf.runClient("pg_dump", "--format=custom", "--file=" + file);
 
-        wharf.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", file);
+        wharf.runClient("pg_restore", "--clean", restoreOption, "--single-transaction", file);
 
         assertThat(wharf.runClient("psql", "-XAtqc", """
                 INSERT INTO orders (x) VALUES (2); INSERT INTO returns (x) VALUES (3); INSERT INTO archive (x) VALUES (4);
                 SELECT count(DISTINCT id) FROM (TABLE orders UNION ALL TABLE returns UNION ALL TABLE archive) AS all_rows""")).isEqualTo("4\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"returns, returns", "archive, archive", "returns, archive", "orders, archive"})
+    void dumpOfSomeCopiesOfASerialColumnHasTheirGenerator(String firstName, String secondName) {
+        Target source = wharfSource.createDatabase();
+        source.runClient("psql", "-Xc", """
+                CREATE TABLE orders (id serial PRIMARY KEY, x int); INSERT INTO orders (x) VALUES (0);
+                CREATE TABLE returns (LIKE orders INCLUDING ALL); CREATE TABLE archive CLONE orders;
+                INSERT INTO returns (x) VALUES (0)""");
+        Path file = directory.resolve(source.databaseName + ".partial");
+        source.runClient("pg_dump", "--table=" + firstName, "--table=" + secondName, "--file=" + file);
+
+        for (Target server : List.of(wharfSource, postgresSource)) {
+            Target copy = server.createDatabase();
+            copy.runScript(file);
+            assertThat(copy.runClient("psql", "-XAtqc", """
+                    INSERT INTO %1$s (x) VALUES (1); INSERT INTO %2$s (x) VALUES (1);
+                    SELECT count(DISTINCT id) FROM (TABLE %1$s UNION TABLE %2$s) AS all_rows WHERE x = 1 AND id > 2""".formatted(firstName, secondName)))
+                    .isEqualTo("2\n");
+        }
     }
 
     @Test

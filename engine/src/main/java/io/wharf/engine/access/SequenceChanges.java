@@ -16,6 +16,7 @@ import io.wharf.sql.binder.SequenceBinder;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.system.RelationIndex;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -117,12 +118,14 @@ final class SequenceChanges {
             return;
         }
         SequenceDefinition sequence = RelationIndex.of(catalog).getSequence(table, identity);
-        // A serial column's own sequence outlasts its default.
+        // A serial column's own sequence outlasts its default. The right of a temporary copy to a shared counter can
+        // end.
         if (allowsSequences
                 && commandTag.equals("ALTER TABLE")
                 && identity.kind() == Identity.Kind.SERIAL
                 && hasOwningColumn(replacement, sequence)
-                && !SharedGenerators.isShared(sequence, catalog)) {
+                && !(SystemCatalog.isTemporarySchema(table.schemaName())
+                        && SharedGenerators.isShared(sequence, catalog))) {
             changes.add(new SchemaChange.CreateRelation(sequence.toStored()));
         } else {
             removedSequencesById.put(sequence.id(), sequence);

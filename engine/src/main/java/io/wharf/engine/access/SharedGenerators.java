@@ -18,6 +18,8 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.parser.SequenceReferences;
+import io.wharf.sql.system.RelationIndex;
 import io.wharf.sql.system.SystemCatalog;
 import io.wharf.table.write.Workspace;
 import java.security.SecureRandom;
@@ -146,11 +148,58 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                         .noneMatch(other -> checker.canInsert(other) || checker.canOwnerInsert(use.table, other));
     }
 
-    /** Returns whether a permanent table other than the owner of {@code sequence} takes values from its counter. */
+    /**
+     * Returns whether a permanent table other than the owner of {@code sequence}, or another stored sequence, takes values from its counter.
+     * For the original table's sequence, that of a former copy counts only while a definition uses it.
+     */
     static boolean isShared(SequenceDefinition sequence, SchemaCatalog catalog) {
-        return USES_BY_CATALOG.getUnchecked(catalog).get(sequence.options().counterId()).stream()
-                .anyMatch(use -> !sequence.isOwnedByTable(use.table.id())
-                        && !SystemCatalog.isTemporarySchema(use.table.schemaName()));
+        long counterId = sequence.options().counterId();
+        List<Use> uses = USES_BY_CATALOG.getUnchecked(catalog).get(counterId);
+        boolean isOriginal = uses.stream()
+                .anyMatch(use -> sequence.isOwnedByTable(use.table.id()) && use.identity.sourceTableId() == 0);
+        return uses.stream()
+                        .anyMatch(use -> !sequence.isOwnedByTable(use.table.id())
+                                && !SystemCatalog.isTemporarySchema(use.table.schemaName()))
+                || RelationIndex.of(catalog).listStoredSequences(counterId).stream()
+                        .anyMatch(
+                                other -> other.id() != sequence.id() && (!isOriginal || isReferenced(other, catalog)));
+    }
+
+    private static boolean isReferenced(SequenceDefinition sequence, SchemaCatalog catalog) {
+        return catalog.getRelations().stream()
+                .anyMatch(relation -> RelationIndex.of(catalog).usesSequenceOf(relation, sequence.id())
+                        || relation.columns().stream()
+                                .anyMatch(column ->
+                                        SequenceReferences.listIds(column).contains(sequence.id())));
+    }
+
+    /**
+     * Returns the new stored {@code sequence}. If it continues an implicit one whose counter a grantee shares with another owner, it gets
+     * its own counter, because only the uses of a table's generator are checked against the grant.
+     */
+    SequenceDefinition separateSequence(SequenceDefinition sequence) {
+        SequenceDefinition.Options options = sequence.options();
+        List<Use> uses = listUses(options.counterId()).stream()
+                .filter(use -> !SystemCatalog.isTemporarySchema(use.table.schemaName()))
+                .toList();
+        return uses.stream()
+                .filter(use -> sequence.isOwnedByTable(use.table.id()) && !use.identity.trusted())
+                .filter(use -> uses.stream()
+                        .anyMatch(other -> (!other.identity.trusted() || use.identity.sourceTableId() != 0)
+                                && !checker.haveSameOwner(other.table, use.table)))
+                .findFirst()
+                .map(use -> forkGenerator(use.identity, sequence.id()))
+                .map(fork -> sequence.withOptions(
+                        new SequenceDefinition.Options(
+                                options.type(),
+                                fork.counterId(),
+                                options.start(),
+                                fork.restart(),
+                                options.increment(),
+                                options.minValue(),
+                                options.maxValue()),
+                        sequence.owningColumn()))
+                .orElse(sequence);
     }
 
     private List<Use> listSourceUses(long counterId) {

@@ -47,6 +47,7 @@ final class SessionInformation implements ClusterInformation {
     private final @Nullable IsolatedSession isolation;
     private final DatabaseSnapshot snapshot;
     private final AccessPolicy policy;
+    private final Set<Long> lockedRelationIds;
     private final PrivilegeViews privileges;
 
     /** The memberships and grants that a statement would be checked against now, whatever the age of the snapshot. */
@@ -65,6 +66,7 @@ final class SessionInformation implements ClusterInformation {
         this.access = access;
         this.isolation = isolation;
         this.snapshot = snapshot;
+        this.lockedRelationIds = transaction.getLockedRelationIds();
         this.policy = session.policies.getPolicy();
         this.privileges = new PrivilegeViews(session, access, policy);
         this.currentPrivileges =
@@ -176,6 +178,11 @@ final class SessionInformation implements ClusterInformation {
     }
 
     @Override
+    public Set<Long> getLockedRelationIds() {
+        return lockedRelationIds;
+    }
+
+    @Override
     public Ownership getSchemaOwnership(String schemaName) {
         return privileges.describeOwnership(access.getDatabase().getSchema(snapshot.getCatalog(), schemaName));
     }
@@ -205,7 +212,10 @@ final class SessionInformation implements ClusterInformation {
         relations.listSerialColumns(sequence.options().counterId()).stream()
                 .filter(column ->
                         (column.identity().trusted() || column.identity().sourceTableId() == 0)
-                                && relations.getDisplayedSequence(sequence).id() == sequence.id())
+                                && relations
+                                                .getDisplayedSequence(sequence, lockedRelationIds)
+                                                .id()
+                                        == sequence.id())
                 .forEach(column -> grantees.addAll(listInserters(column.table())));
         grantees.remove(access.getDatabase()
                 .getRelation(catalog, table)

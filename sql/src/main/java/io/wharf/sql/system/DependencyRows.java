@@ -36,9 +36,11 @@ final class DependencyRows {
 
     private final SchemaCatalog catalog;
     private final ObjectIdentifiers oids;
+    private final Set<Long> lockedTableIds;
     private final Set<Map<String, Object>> rows = new LinkedHashSet<>();
 
-    DependencyRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
+    DependencyRows(SchemaCatalog catalog, ObjectIdentifiers oids, Set<Long> lockedTableIds) {
+        this.lockedTableIds = lockedTableIds;
         this.catalog = catalog;
         this.oids = oids;
     }
@@ -157,7 +159,7 @@ final class DependencyRows {
         // The text of dependent names the displayed sequence, but DROP SEQUENCE checks the stored reference.
         sequenceIds.stream()
                 .flatMap(id -> relations.findSequence(id).stream())
-                .flatMap(sequence -> Stream.of(sequence, relations.getDisplayedSequence(sequence)))
+                .flatMap(sequence -> Stream.of(sequence, relations.getDisplayedSequence(sequence, lockedTableIds)))
                 .forEach(sequence -> addRow(dependent, getRelationAddress(sequence), NORMAL));
     }
 
