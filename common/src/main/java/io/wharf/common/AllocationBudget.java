@@ -53,6 +53,16 @@ public final class AllocationBudget {
         }
     }
 
+    /** Runs {@code work}, which holds {@code sizeBytes} of the result of an ended run. Other runs get less meanwhile, but it is never refused. */
+    public <T> T runWithRetainedBytes(long sizeBytes, Supplier<T> work) {
+        account.addBytes(sizeBytes);
+        try {
+            return work.get();
+        } finally {
+            account.addBytes(-sizeBytes);
+        }
+    }
+
     /** Returns {@code task} for another thread, whose allocations then count for the enclosing run, if any, until that ends. */
     public static <T> Supplier<T> propagateRun(Supplier<T> task) {
         Reservation reservation = CURRENT.isBound() ? CURRENT.get().reservation : null;

@@ -90,7 +90,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 redactingExecutor,
                 writeSplitter,
                 new StatementCache(redactingExecutor),
-                new WriteAdmission(options.writeLimits()),
+                new WriteAdmission(options.writeLimits(), options.spillDirectory()),
                 options.spillDirectory(),
                 new SessionMemory(options.sessionLimits()),
                 new PolicyCache(new PolicyCommitter(catalog, commitService)),

@@ -2,7 +2,6 @@ package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,7 +128,6 @@ class WideRowTest {
 
     /** The rows of each insert take 24 MB. */
     @Test
-    @KnownIssue(failurePattern = "the rows of bulk statements that wait for a permit exceed")
     void queuesConcurrentBulkStatements(@TempDir Path directory) throws Exception {
         int sessionCount = 20;
         try (TestCluster cluster = startCluster(directory);

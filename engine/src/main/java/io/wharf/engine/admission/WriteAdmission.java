@@ -1,5 +1,7 @@
 package io.wharf.engine.admission;
 
+import java.nio.file.Path;
+import io.wharf.common.WharfException;
 import com.google.common.base.Ticker;
 import com.google.common.collect.MapMaker;
 import io.wharf.common.Cancellation;
@@ -18,15 +20,18 @@ public final class WriteAdmission {
     private static final int QUEUED_STATEMENTS_PER_PERMIT = 8;
 
     private final WriteLimits limits;
+    private final Path spillDirectory;
     private final AdmissionQueue bulkPermits;
     private final MemoryAccount heapAccount;
-    private final MemoryAccount queuedAccount = MemoryPool.HEAP.openAccount(MemoryUse.QUEUED_CHANGES);
+    private final MemoryAccount queuedAccount;
     private final Map<String, CommitAdmission> commitAdmissions =
             new MapMaker().weakValues().makeMap();
 
-    public WriteAdmission(WriteLimits limits) {
+    public WriteAdmission(WriteLimits limits, Path spillDirectory) {
+        this.spillDirectory = spillDirectory;
         this.limits = limits;
         this.heapAccount = MemoryPool.HEAP.openAccount(MemoryUse.SMALL_WRITES, limits.maxBufferedBytes());
+        this.queuedAccount = MemoryPool.HEAP.openAccount(MemoryUse.QUEUED_CHANGES, limits.maxQueuedBytes());
         this.bulkPermits = new AdmissionQueue(
                 "one of the node's " + limits.maxBulkStatementCount() + " bulk statement permits",
                 limits.maxBulkStatementCount(),
@@ -59,17 +64,25 @@ public final class WriteAdmission {
         heapAccount.addBytes(-sizeBytes);
     }
 
-    /** The statement holds {@code heldBytes} that nothing else accounts for. If those do not fit, it gets only a permit that is free now. */
-    void acquireBulkPermit(long heldBytes, Cancellation cancellation) {
-        if (queuedAccount.tryAcquireBytes(heldBytes)) {
-            try {
-                bulkPermits.acquirePermit(limits.bulkQueueTimeout(), cancellation);
-            } finally {
-                queuedAccount.addBytes(-heldBytes);
-            }
-        } else if (!bulkPermits.tryAcquirePermit()) {
-            throw queuedAccount.createRefusal();
+    /** The statement holds {@code heldBytes} that nothing else accounts for. If those do not fit, it returns false unless a permit is free now. */
+    boolean tryAcquireBulkPermit(long heldBytes, Cancellation cancellation) {
+        if (!queuedAccount.tryAcquireBytes(heldBytes)) {
+            return bulkPermits.tryAcquirePermit();
         }
+        try {
+            bulkPermits.acquirePermit(limits.bulkQueueTimeout(), cancellation);
+            return true;
+        } finally {
+            queuedAccount.addBytes(-heldBytes);
+        }
+    }
+
+    WharfException createQueueRefusal() {
+        return queuedAccount.createRefusal();
+    }
+
+    Path getSpillDirectory() {
+        return spillDirectory;
     }
 
     void releaseBulkPermit() {

@@ -1,5 +1,7 @@
 package io.wharf.engine.admission;
 
+import com.google.common.base.Verify;
+import java.nio.file.Path;
 import io.wharf.common.Cancellation;
 import org.jspecify.annotations.Nullable;
 
@@ -18,29 +20,36 @@ public final class WriteReservation {
 
     /** Accounts for changes, and waits for a bulk permit when they pass the bulk threshold. */
     public void addChanges(long sizeBytes, Cancellation cancellation) {
-        addChanges(sizeBytes, 0, cancellation);
+        if (!tryAddChanges(sizeBytes, 0, cancellation)) {
+            throw admission.createQueueRefusal();
+        }
     }
 
-    /** As {@link #addChanges(long, Cancellation)}, for a statement whose query has already computed {@code bufferedBytes} of further rows. */
-    public void addChanges(long sizeBytes, long bufferedBytes, Cancellation cancellation) {
+    /**
+     * As {@link #addChanges}, for a statement whose query has already computed {@code bufferedBytes} of further rows. Returns false if the
+     * rows do not fit the heap during the wait. The caller may then move them to {@link #getSpillDirectory} and call {@link #acquireBulkPermit}.
+     */
+    public boolean tryAddChanges(long sizeBytes, long bufferedBytes, Cancellation cancellation) {
         changeBytes += sizeBytes;
         if (changeBytes <= WriteAdmission.BULK_THRESHOLD_BYTES) {
             acquireUsedBytes();
-        } else {
-            acquireBulkPermit(sizeBytes + bufferedBytes, cancellation);
+            return true;
         }
+        return tryAcquireBulkPermit(sizeBytes + bufferedBytes, cancellation);
     }
 
     /** Waits for a bulk permit, unless the statement has one. */
     public void acquireBulkPermit(Cancellation cancellation) {
-        acquireBulkPermit(0, cancellation);
+        Verify.verify(tryAcquireBulkPermit(0, cancellation), "a wait with heldBytes = 0 was refused");
     }
 
-    private void acquireBulkPermit(long heldBytes, Cancellation cancellation) {
-        if (!hasBulkPermit) {
-            admission.acquireBulkPermit(heldBytes, cancellation);
-            hasBulkPermit = true;
-        }
+    private boolean tryAcquireBulkPermit(long heldBytes, Cancellation cancellation) {
+        hasBulkPermit = hasBulkPermit || admission.tryAcquireBulkPermit(heldBytes, cancellation);
+        return hasBulkPermit;
+    }
+
+    public Path getSpillDirectory() {
+        return admission.getSpillDirectory();
     }
 
     /** Accounts for rows that stay on the heap however many they are. */

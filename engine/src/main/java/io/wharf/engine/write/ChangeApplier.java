@@ -1,5 +1,9 @@
 package io.wharf.engine.write;
 
+import java.util.Objects;
+import io.wharf.common.AllocationBudget;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.NullVectors;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
@@ -15,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stages the rows of a {@link Write#changes} query in a workspace, and collects the RETURNING rows. */
 final class ChangeApplier implements AutoCloseable {
+    /** The mean size of the batches in which changes are spilled. */
+    private static final long SPILLED_BATCH_BYTES = 1 << 20;
 
     private final Write write;
     private final DatabaseSnapshot snapshot;
@@ -62,25 +68,81 @@ final class ChangeApplier implements AutoCloseable {
     /** Applies all of {@code changes}, and closes the stream. */
     void applyChanges(RowStream changes) {
         try (changes) {
-            for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
-                applyBatch(batch, changes.getBufferedBytes());
+            for (ResultSpool spool = applyUntilSpill(changes); spool != null; spool = applyUntilSpill(changes)) {
+                applySpilledChanges(spool);
+            }
+        }
+    }
+
+    /** Returns null at the end of {@code stream}, or else the computed changes that must wait for a bulk permit and do not fit the heap. */
+    private @Nullable ResultSpool applyUntilSpill(RowStream stream) {
+        for (RowBatch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
+            RowBatch changes = deleteOldRows(batch);
+            long sizeBytes = NullVectors.measureUnsharedBytes(changes);
+            long bufferedBytes = stream.getBufferedBytes();
+            if (!reservation.tryAddChanges(sizeBytes, bufferedBytes, scope.getCancellation())) {
+                return AllocationBudget.NODE.runWithRetainedBytes(
+                        sizeBytes + bufferedBytes, () -> spillChanges(changes, stream));
+            }
+            insertNewRows(changes);
+        }
+        return null;
+    }
+
+    /** Spills {@code changes}, and those of the batches that {@code stream} has buffered. Their old rows are deleted. */
+    private ResultSpool spillChanges(RowBatch changes, RowStream stream) {
+        ResultSpool spool = new ResultSpool(
+                reservation.getSpillDirectory(),
+                changes.columns().stream().map(ColumnVector::getType).toList());
+        try {
+            spillBatch(changes, spool);
+            while (stream.getBufferedBytes() > 0) {
+                spillBatch(deleteOldRows(Objects.requireNonNull(stream.readBatch())), spool);
+            }
+            return spool;
+        } catch (RuntimeException failure) {
+            spool.close();
+            throw failure;
+        }
+    }
+
+    private void spillBatch(RowBatch changes, ResultSpool spool) {
+        int sliceRowCount = (int) Math.ceilDiv(changes.rowCount(), 1 + changes.getSizeBytes() / SPILLED_BATCH_BYTES);
+        for (int start = 0; start < changes.rowCount(); start += sliceRowCount) {
+            scope.getCancellation().throwIfCancelled();
+            int[] rowIndexes = Indexes.createRange(start, Math.min(changes.rowCount(), start + sliceRowCount));
+            spool.addBatch(changes.gather(rowIndexes, rowIndexes.length));
+        }
+    }
+
+    private void applySpilledChanges(ResultSpool spool) {
+        try (spool) {
+            reservation.acquireBulkPermit(scope.getCancellation());
+            for (RowBatch changes = spool.readBatch(); changes != null; changes = spool.readBatch()) {
+                scope.getCancellation().throwIfCancelled();
+                insertNewRows(changes);
             }
         }
     }
 
     /** {@code batch} may have the row numbers of {@link SourceOrder#numberChanges}, by which the RETURNING rows are then sorted. */
     void applyBatch(RowBatch batch) {
-        applyBatch(batch, 0);
+        RowBatch changes = deleteOldRows(batch);
+        reservation.addChanges(NullVectors.measureUnsharedBytes(changes), scope.getCancellation());
+        insertNewRows(changes);
     }
 
-    private void applyBatch(RowBatch batch, long bufferedBytes) {
+    /** Returns the changes of {@code batch} that take effect. */
+    private RowBatch deleteOldRows(RowBatch batch) {
         isNumbered = batch.columns().size()
                 > Write.FIRST_COLUMN_INDEX
                         + write.table().columns().size()
                         + write.returning().size();
         scope.getCancellation().throwIfCancelled();
-        RowBatch changes = writer.deleteOldRows(batch);
-        reservation.addChanges(NullVectors.measureUnsharedBytes(changes), bufferedBytes, scope.getCancellation());
+        return writer.deleteOldRows(batch);
+    }
+
+    private void insertNewRows(RowBatch changes) {
         if (changedKeys != null) {
             changedKeys.addChanges(changes, reservation);
         }

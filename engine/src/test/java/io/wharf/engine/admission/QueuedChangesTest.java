@@ -1,5 +1,6 @@
 package io.wharf.engine.admission;
 
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -17,7 +18,7 @@ class QueuedChangesTest {
     private static final long BATCH_BYTES = 8 << 20;
     private static final long EXCESSIVE_BYTES = MemoryUse.QUEUED_CHANGES.getLimitBytes() + 1;
 
-    private final WriteAdmission admission = new WriteAdmission(new WriteLimits(1, TIMEOUT, BATCH_BYTES));
+    private final WriteAdmission admission = new WriteAdmission(new WriteLimits(1, TIMEOUT, BATCH_BYTES), Path.of("unused"));
     private final WriteReservation running = admission.createReservation();
     private final WriteReservation waiting = admission.createReservation();
     private final Cancellation cancellation = new Cancellation();
@@ -25,13 +26,13 @@ class QueuedChangesTest {
     @Test
     void chargesThePoolDuringTheWait() {
         running.acquireBulkPermit(cancellation);
-        CompletableFuture<Void> wait = CompletableFuture.runAsync(
-                () -> waiting.addChanges(BATCH_BYTES, BATCH_BYTES, cancellation), Thread::startVirtualThread);
+        CompletableFuture<Boolean> wait = CompletableFuture.supplyAsync(
+                () -> waiting.tryAddChanges(BATCH_BYTES, BATCH_BYTES, cancellation), Thread::startVirtualThread);
         await().atMost(TIMEOUT).until(() -> getQueuedBytes() == 2 * BATCH_BYTES);
 
         running.finishRun();
 
-        assertThat(wait).succeedsWithin(TIMEOUT);
+        assertThat(wait).succeedsWithin(TIMEOUT).isEqualTo(true);
         assertThat(getQueuedBytes()).isZero();
     }
 
