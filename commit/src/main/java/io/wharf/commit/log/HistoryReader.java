@@ -217,8 +217,14 @@ public final class HistoryReader {
         }
     }
 
-    /** The hash chain rejects a slot that was trimmed and refilled by another epoch, and the floor any other. */
     private LogHead replayEntries(LogHead base, long version) {
+        try (PastVersionBudget budget = new PastVersionBudget()) {
+            return replayEntries(base, version, budget);
+        }
+    }
+
+    /** The hash chain rejects a slot that was trimmed and refilled by another epoch, and the floor any other. */
+    private LogHead replayEntries(LogHead base, long version, PastVersionBudget budget) {
         LogHead head = base;
         while (head.getVersion() < version) {
             List<StoredEntry> entries = log.readEntries(
@@ -231,7 +237,7 @@ public final class HistoryReader {
                         SqlState.DATA_CORRUPTED, log.getEntryKey(head.getVersion() + 1) + " is missing");
             }
             for (StoredEntry entry : entries) {
-                head = head.applyEntry(entry, log);
+                head = head.applyEntry(entry, log, budget::chargeState);
             }
         }
         return head;

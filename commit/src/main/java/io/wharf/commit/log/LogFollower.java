@@ -27,6 +27,9 @@ public final class LogFollower {
     private static final Duration LOCAL_PUT_TIMEOUT = Duration.ofMillis(100);
     private static final Duration REFUSAL_RETRY_INTERVAL = Duration.ofSeconds(2);
 
+    /** An entry that adds less is checked against the limit only at its end. */
+    private static final long MAX_UNCHECKED_BYTES = 16 << 20;
+
     private record Refusal(WharfException error, long atNanos, long maxBytes) {}
 
     private final ManifestLog log;
@@ -85,8 +88,7 @@ public final class LogFollower {
 
     /** Moves the unflushed rows of {@code oldHead} to the local disk. The result replaces it if it is the current head. */
     public LogHead spillTails(LogHead oldHead) {
-        LogHead spilled = oldHead.withState(oldHead.state().spillTails());
-        unspillableBytes = spilled.state().getTailHeapBytes();
+        LogHead spilled = oldHead.withState(spillState(oldHead.state()));
         headLock.lock();
         try {
             if (!head.isDropped() && head.getVersion() == spilled.getVersion()) {
@@ -95,6 +97,12 @@ public final class LogFollower {
         } finally {
             headLock.unlock();
         }
+        return spilled;
+    }
+
+    private DatabaseState spillState(DatabaseState state) {
+        DatabaseState spilled = state.spillTails();
+        unspillableBytes = spilled.getTailHeapBytes();
         return spilled;
     }
 
@@ -180,7 +188,7 @@ public final class LogFollower {
             if (current.isDropped() || entry.getVersion() <= current.getVersion()) {
                 return;
             }
-            LogHead next = current.applyEntry(entry, log);
+            LogHead next = current.applyEntry(entry, log, state -> limitIntermediateState(current.state(), state));
             if (isSpillDue(next.state())) {
                 next = spillTails(next);
             }
@@ -189,6 +197,19 @@ public final class LogFollower {
         } finally {
             applyLock.unlock();
         }
+    }
+
+    /**
+     * The commits of a small entry can add more rows than the heap holds, because updates copy their unflushed previous versions.
+     * {@code state} is {@code entryStart} with the first commits of an entry.
+     */
+    private DatabaseState limitIntermediateState(DatabaseState entryStart, DatabaseState state) {
+        if (state.getTailBytes() - entryStart.getTailBytes() <= MAX_UNCHECKED_BYTES) {
+            return state;
+        }
+        DatabaseState limited = isSpillDue(state) ? spillState(state) : state;
+        checkGrowth(entryStart.getResidentBytes(), limited.getResidentBytes());
+        return limited;
     }
 
     /** Reads storage until the head includes every version that was durable before this call. */

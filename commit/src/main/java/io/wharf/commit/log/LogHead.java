@@ -1,5 +1,6 @@
 package io.wharf.commit.log;
 
+import java.util.function.UnaryOperator;
 import com.google.common.collect.ImmutableList;
 import io.wharf.commit.proto.ClockStep;
 import io.wharf.commit.proto.LogEntry;
@@ -84,8 +85,12 @@ public record LogHead(
                 entry.hasPreviousSharingVersion() ? entry.getVersion() : lastSharingVersion);
     }
 
-    /** Returns the head after {@code next}, an entry of {@code log}. One that does not follow this head is error XX001. */
-    LogHead applyEntry(StoredEntry next, ManifestLog log) {
+    /**
+     * Returns the head after {@code next}, an entry of {@code log}. One that does not follow this head is error XX001.
+     *
+     * @param limitState gets the state before each commit of the entry. It returns an equal one, or throws
+     */
+    LogHead applyEntry(StoredEntry next, ManifestLog log, UnaryOperator<DatabaseState> limitState) {
         if (!isFollowedBy(next)) {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED,
@@ -94,7 +99,7 @@ public record LogHead(
         }
         DatabaseState newState = state;
         for (TransactionChanges changes : next.parseChanges()) {
-            newState = newState.applyChanges(changes);
+            newState = limitState.apply(newState).applyChanges(changes);
         }
         return advanceTo(next, newState);
     }

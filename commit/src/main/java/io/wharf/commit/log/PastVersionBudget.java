@@ -1,5 +1,6 @@
 package io.wharf.commit.log;
 
+import io.wharf.table.state.DatabaseState;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
@@ -7,6 +8,9 @@ import io.wharf.table.state.LoadBudget;
 
 /** Charges the memory pool with a past version while it loads. Afterwards, the transactions that hold it are charged. */
 final class PastVersionBudget implements LoadBudget, AutoCloseable {
+    /** A replay is charged, and may spill, each time that it has added this much. */
+    private static final long REPLAY_STEP_BYTES = 16 << 20;
+
     private final MemoryAccount account = MemoryPool.HEAP.openAccount(MemoryUse.OPEN_SNAPSHOTS, Long.MAX_VALUE);
     private boolean closed;
 
@@ -21,6 +25,17 @@ final class PastVersionBudget implements LoadBudget, AutoCloseable {
     @Override
     public boolean spillsRows(long sizeBytes) {
         return account.getUsedBytes() + 2 * sizeBytes > account.getFreeBytes();
+    }
+
+    /** Charges the replay that has reached {@code state}, or throws 53000. Returns an equal state, whose rows may be spilled. */
+    DatabaseState chargeState(DatabaseState state) {
+        long addedBytes = state.getResidentBytes() - account.getUsedBytes();
+        if (addedBytes < REPLAY_STEP_BYTES) {
+            return state;
+        }
+        DatabaseState charged = spillsRows(addedBytes) ? state.spillTails() : state;
+        addBytes(charged.getResidentBytes() - account.getUsedBytes());
+        return charged;
     }
 
     @Override

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * by itself. Thread-safe. See journal/ingest-roofline.md.
  */
 final class StateTransitions {
+    /** No limit of the owner applies to speculative states, and a small commit can copy many unflushed rows. */
+    private static final long MAX_SPECULATIVE_BYTES = 32 << 20;
+
     /** {@code newState} is {@code oldState} unless {@code check} is valid. */
     record Transition(PendingRequest commit, DatabaseState oldState, ChangeCheck check, DatabaseState newState) {}
 
@@ -21,12 +24,14 @@ final class StateTransitions {
     // Guarded by lock.
     private final ArrayDeque<Transition> speculations = new ArrayDeque<>();
     private @Nullable DatabaseState speculativeState;
+    private long startTailBytes;
 
     /** Lets {@link #trySpeculate} continue from {@code state}. */
     void startSpeculation(DatabaseState state) {
         lock.lock();
         try {
             speculativeState = state;
+            startTailBytes = state.getTailBytes();
         } finally {
             lock.unlock();
         }
@@ -56,7 +61,7 @@ final class StateTransitions {
         lock.lock();
         try {
             DatabaseState state = speculativeState;
-            PendingRequest commit = state == null ? null : nextCommit.get();
+            PendingRequest commit = state == null || state.getTailBytes() - startTailBytes > MAX_SPECULATIVE_BYTES ? null : nextCommit.get();
             if (state == null || commit == null) {
                 return false;
             }

@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -73,7 +74,9 @@ final class ResultStream implements RowStream {
             QueryResources resources = new QueryResources(lane, fileCache, this::admitFetch);
             releaseActions.push(resources::close);
             hasSideEffects = resources::hasSideEffects;
-            PrintedQuery query = resources.createQuery(printer.apply(resources), types);
+            // The printer reads the partial rows of the scanned tables, to measure them.
+            PrintedQuery query = resources.createQuery(
+ CancellationPoints.runCancellable(cancellation::throwIfCancelled, () -> printer.apply(resources)), types);
             WorkerConnection acquired = lane.acquireConnection(this, cancellation);
             deadlineNanos = timeout == null ? NO_DEADLINE : System.nanoTime() + timeout.toNanos();
             setConnection(acquired);

@@ -88,7 +88,7 @@ public final class ColumnSet {
         target.and(bits);
     }
 
-    void unionInto(BitSet target) {
+    public void unionInto(BitSet target) {
         target.or(bits);
     }
 }

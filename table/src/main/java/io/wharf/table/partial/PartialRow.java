@@ -47,7 +47,7 @@ public record PartialRow(
         return rows.stream().mapToLong(row -> row.estimateSizeBytes()).sum();
     }
 
-    long estimateSizeBytes() {
+    public long estimateSizeBytes() {
         long sizeBytes = OVERHEAD_BYTES;
         for (Object value : values) {
             sizeBytes += value instanceof Long ? ValueSizes.BOXED_VALUE_BYTES : ValueSizes.estimateSizeBytes(value);

@@ -127,18 +127,14 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
         return union;
     }
 
-    /** Returns the size of {@code rows} in columnar form, without their variable-length values. It has every stored column for all rows. */
-    public static long computeDenseBytes(List<PartialRow> rows) {
-        return (long) Long.BYTES
-                * rows.size()
-                * addStoredIds(new BitSet(), rows).cardinality();
+    /** Returns the size of rows in columnar form, without their variable-length values. It has each of {@code storedIds} for all rows. */
+    public static long computeDenseBytes(int rowCount, BitSet storedIds) {
+        return (long) Long.BYTES * rowCount * storedIds.cardinality();
     }
 
     /** Returns {@link #computeDenseBytes} of these rows followed by {@code newRows}. */
     public long computeDenseBytesWith(List<PartialRow> newRows) {
-        return (long) Long.BYTES
-                * (rowCount + newRows.size())
-                * addStoredIds(storedIds, newRows).cardinality();
+        return computeDenseBytes(rowCount + newRows.size(), addStoredIds(storedIds, newRows));
     }
 
     private static Map<Integer, Integer> listLargeValueBytes(SegmentData base) {

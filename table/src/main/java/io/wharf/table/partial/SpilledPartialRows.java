@@ -1,5 +1,6 @@
 package io.wharf.table.partial;
 
+import io.wharf.common.CancellationPoints;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
@@ -26,6 +27,9 @@ final class SpilledPartialRows {
 
     /** The entry of the file, and the weak reference. */
     private static final long HEAP_BYTES_PER_PAGE = 100;
+
+    /** The work of decoding a page, for {@link CancellationPoints}. */
+    private static final int STEPS_PER_PAGE = 1024;
 
     private final TableDefinition table;
     private final List<SegmentData> bases;
@@ -106,6 +110,7 @@ final class SpilledPartialRows {
     }
 
     private List<PartialRow> decodePage(int pageIndex, List<ColumnDefinition> columns) {
+        CancellationPoints.reportSteps(STEPS_PER_PAGE);
         try {
             return PartialRowEncoding.decodePage(
                     PartialRowsRecord.parseFrom(file.readBlock(pageIndex)), table, bases, columns);

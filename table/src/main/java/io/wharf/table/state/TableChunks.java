@@ -69,7 +69,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
                                 .map(segments -> scope.storage()
                                         .getCheckpointMemory()
                                         .runTask(
-                                                COPY_COUNT * measureSegments(segments),
+                                                COPY_COUNT * measureSegments(segments) + measureSpilledRows(segments),
                                                 () -> writeChunk(scope, uploader, table, segments, objectsByHash)))
                                 .toList())
                 .forEach(chunks::addAll);
@@ -97,6 +97,14 @@ record TableChunks(TableState table, List<Chunk> chunks) {
                 .mapToLong(segment -> segment.getMemoryBytes()
                         + segment.getMetadataBytes()
                         + (segment.getRows() instanceof MemoryChunk chunk ? chunk.computeDenseBytes() : 0))
+                .sum();
+    }
+
+    /** Spilled rows are decoded into one more copy. */
+    private static long measureSpilledRows(List<TableSegment> segments) {
+        return segments.stream()
+                .filter(segment -> segment.getRows() instanceof MemoryChunk chunk && chunk.isSpilled())
+                .mapToLong(TableSegment::getMemoryBytes)
                 .sum();
     }
 

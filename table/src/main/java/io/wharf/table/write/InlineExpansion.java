@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import java.util.BitSet;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import io.wharf.data.ColumnDefinition;
@@ -75,21 +76,20 @@ public final class InlineExpansion {
                         batch -> tryAddBytes(batch.getSizeBytes()));
     }
 
+    /** A row that is merged with a spilled base has copies of its values, so none is retained. */
     private boolean tryAddPartialRows(List<PartialRow> rows, List<ColumnDefinition> columns) {
         ColumnSet.Interner interner = new ColumnSet.Interner();
-        List<PartialRow> mergedRows =
-                rows.stream().map(row -> row.skipMemoryBase(interner)).toList();
-        if (!tryAddBytes(PartialRow.estimateSizeBytes(mergedRows)
-                - PartialRow.estimateSizeBytes(rows)
-                + PartialRowList.computeDenseBytes(mergedRows))) {
-            return false;
-        }
-        for (PartialRow row : mergedRows) {
-            if (row.base() instanceof MemoryChunk base && !tryAddBytes(measureInheritedValues(row, base, columns))) {
+        BitSet storedIds = new BitSet();
+        for (PartialRow row : rows) {
+            PartialRow merged = row.skipMemoryBase(interner);
+            merged.columns().unionInto(storedIds);
+            long inheritedBytes =
+                    merged.base() instanceof MemoryChunk base ? measureInheritedValues(merged, base, columns) : 0;
+            if (!tryAddBytes(merged.estimateSizeBytes() - row.estimateSizeBytes() + inheritedBytes)) {
                 return false;
             }
         }
-        return true;
+        return tryAddBytes(PartialRowList.computeDenseBytes(rows.size(), storedIds));
     }
 
     private static long measureInheritedValues(PartialRow row, MemoryChunk base, List<ColumnDefinition> columns) {

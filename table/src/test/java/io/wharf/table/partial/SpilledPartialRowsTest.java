@@ -1,5 +1,8 @@
 package io.wharf.table.partial;
 
+import io.wharf.common.CancellationPoints;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CancellationException;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,6 +89,21 @@ class SpilledPartialRowsTest {
                 assertThat(selection.getBasePosition(index)).isEqualTo(positions[index]);
             }
         }
+    }
+
+    @Test
+    void readOfStoredValuesEndsAtItsCancellation() {
+        int rowCount = 1000;
+        StoredValues selection = spillRows(createRows(rowCount, _ -> LARGE_TEXT)).selectValues(Indexes.createRange(0, rowCount));
+        // Drops the cached pages.
+        System.gc();
+
+        assertThatThrownBy(() -> CancellationPoints.runCancellable(
+                        () -> {
+                            throw new CancellationException();
+                        },
+                        () -> selection.readValues(List.of(NUMBER_COLUMN))))
+                .isInstanceOf(CancellationException.class);
     }
 
     private static long measureChargedBytes(PartialRowList rows) {
