@@ -20,6 +20,6 @@ Taking the permit before the query would bound this too, but a selective update 
 **Measured.** One run of each load with 40 sessions, 600 columns and a heap of 1 GiB: COPY into one column, `INSERT ... SELECT` of a table, a range and a series, large results, and a mix with updates.
 No node exited. The largest sample of the live heap was 339 MiB; it had been 947 MiB.
 
-**Cost.** Concurrent statements with large local results are refused instead of queued: 27 of 40 with 24 MB each. Results of over 128 columns take more round trips to the worker, which was not timed.
+**Cost.** Concurrent statements with large local results were refused instead of queued, 27 of 40 with 24 MB each, until they [spilled](concurrent-bulk-statements-are-refused.md). Results of over 128 columns take more round trips to the worker, which was not timed.
 
 **Tests.** `WideRowTest.boundsTheRowsOfAThousandColumns`, `QueuedChangesTest`, `DuckDbConnectionTest.dividesAChunkOfManyColumns`.

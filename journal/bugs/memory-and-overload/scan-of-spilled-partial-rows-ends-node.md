@@ -15,7 +15,7 @@ and held such copies for all of its chunks, without a charge.
 | Flushes, and bulk updates whose bases are spilled rows | The copies are charged to a `SliceSizer`, which repeats the slice with fewer rows |
 | Checkpoints | Unchanged: they decode one chunk at a time |
 
-A page has at most 512 KiB, unless it is one row. The replay of a commit still copies the previous versions of all its rows before they are counted.
+A page has at most 512 KiB, unless it is one row. [Updates](update-of-spilled-rows-ends-node.md) and [replays](replay-is-not-charged.md) were bounded later.
 
 **Cost.** A scan reads each page once more for each stored column. This was not timed.
 

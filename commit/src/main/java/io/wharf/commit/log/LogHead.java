@@ -1,6 +1,5 @@
 package io.wharf.commit.log;
 
-import java.util.function.UnaryOperator;
 import com.google.common.collect.ImmutableList;
 import io.wharf.commit.proto.ClockStep;
 import io.wharf.commit.proto.LogEntry;
@@ -10,6 +9,7 @@ import io.wharf.common.WharfException;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The result of replaying a log up to one version. Immutable.

@@ -1,9 +1,9 @@
 package io.wharf.commit.log;
 
-import io.wharf.table.state.DatabaseState;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
+import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.LoadBudget;
 
 /** Charges the memory pool with a past version while it loads. Afterwards, the transactions that hold it are charged. */

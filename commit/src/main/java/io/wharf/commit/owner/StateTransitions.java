@@ -61,7 +61,9 @@ final class StateTransitions {
         lock.lock();
         try {
             DatabaseState state = speculativeState;
-            PendingRequest commit = state == null || state.getTailBytes() - startTailBytes > MAX_SPECULATIVE_BYTES ? null : nextCommit.get();
+            PendingRequest commit = state == null || state.getTailBytes() - startTailBytes > MAX_SPECULATIVE_BYTES
+                    ? null
+                    : nextCommit.get();
             if (state == null || commit == null) {
                 return false;
             }

@@ -122,8 +122,9 @@ class LargeEntryReplayTest {
     }
 
     private void appendEntry(LogFollower writer, TransactionChanges changes, int commitCount) {
-        LoggedTransaction transaction =
-                LoggedTransaction.newBuilder().setChanges(changes.toByteString()).build();
+        LoggedTransaction transaction = LoggedTransaction.newBuilder()
+                .setChanges(changes.toByteString())
+                .build();
         log.appendEntry(StoredEntry.encodeEntry(writer.getHead()
                 .startEntry(1)
                 .addAllTransactions(Collections.nCopies(commitCount, transaction))

@@ -1,15 +1,15 @@
 package io.wharf.engine.admission;
 
-import java.nio.file.Path;
-import io.wharf.common.WharfException;
 import com.google.common.base.Ticker;
 import com.google.common.collect.MapMaker;
 import io.wharf.common.Cancellation;
+import io.wharf.common.WharfException;
 import io.wharf.common.admission.AdmissionQueue;
 import io.wharf.common.admission.DelayLimits;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
+import java.nio.file.Path;
 import java.util.Map;
 
 /** Admits one node's writes within its {@link WriteLimits}, and refuses the excess with error 53000. Thread-safe. */

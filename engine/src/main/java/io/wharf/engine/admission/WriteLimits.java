@@ -12,7 +12,8 @@ import java.time.Duration;
  * @param maxBufferedBytes the heap for uncommitted small writes and RETURNING rows, over all sessions
  * @param maxQueuedBytes the heap for the computed rows of bulk statements that wait for a permit
  */
-public record WriteLimits(int maxBulkStatementCount, Duration bulkQueueTimeout, long maxBufferedBytes, long maxQueuedBytes) {
+public record WriteLimits(
+        int maxBulkStatementCount, Duration bulkQueueTimeout, long maxBufferedBytes, long maxQueuedBytes) {
     private static final long HEAP_BYTES_PER_BULK_STATEMENT = 1L << 30;
 
     public WriteLimits(int maxBulkStatementCount, Duration bulkQueueTimeout, long maxBufferedBytes) {

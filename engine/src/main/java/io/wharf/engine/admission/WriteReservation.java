@@ -1,8 +1,8 @@
 package io.wharf.engine.admission;
 
 import com.google.common.base.Verify;
-import java.nio.file.Path;
 import io.wharf.common.Cancellation;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** The heap and the bulk permit that one statement holds. One thread at a time uses it. */

@@ -1,6 +1,5 @@
 package io.wharf.engine.write;
 
-import java.util.Objects;
 import io.wharf.common.AllocationBudget;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
@@ -15,6 +14,7 @@ import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Stages the rows of a {@link Write#changes} query in a workspace, and collects the RETURNING rows. */

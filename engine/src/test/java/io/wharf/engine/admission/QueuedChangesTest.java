@@ -1,6 +1,5 @@
 package io.wharf.engine.admission;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.wharf.common.Cancellation;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -18,7 +18,8 @@ class QueuedChangesTest {
     private static final long BATCH_BYTES = 8 << 20;
     private static final long EXCESSIVE_BYTES = MemoryUse.QUEUED_CHANGES.getLimitBytes() + 1;
 
-    private final WriteAdmission admission = new WriteAdmission(new WriteLimits(1, TIMEOUT, BATCH_BYTES), Path.of("unused"));
+    private final WriteAdmission admission =
+            new WriteAdmission(new WriteLimits(1, TIMEOUT, BATCH_BYTES), Path.of("unused"));
     private final WriteReservation running = admission.createReservation();
     private final WriteReservation waiting = admission.createReservation();
     private final Cancellation cancellation = new Cancellation();

@@ -1,7 +1,7 @@
 package io.wharf.executor.general;
 
-import io.wharf.common.CancellationPoints;
 import io.wharf.common.Cancellation;
+import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.AdmissionQueue;
@@ -76,7 +76,8 @@ final class ResultStream implements RowStream {
             hasSideEffects = resources::hasSideEffects;
             // The printer reads the partial rows of the scanned tables, to measure them.
             PrintedQuery query = resources.createQuery(
- CancellationPoints.runCancellable(cancellation::throwIfCancelled, () -> printer.apply(resources)), types);
+                    CancellationPoints.runCancellable(cancellation::throwIfCancelled, () -> printer.apply(resources)),
+                    types);
             WorkerConnection acquired = lane.acquireConnection(this, cancellation);
             deadlineNanos = timeout == null ? NO_DEADLINE : System.nanoTime() + timeout.toNanos();
             setConnection(acquired);

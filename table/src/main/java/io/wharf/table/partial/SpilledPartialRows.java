@@ -1,7 +1,7 @@
 package io.wharf.table.partial;
 
-import io.wharf.common.CancellationPoints;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.SegmentData;

@@ -1,6 +1,5 @@
 package io.wharf.table.write;
 
-import java.util.BitSet;
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import io.wharf.data.ColumnDefinition;
@@ -16,6 +15,7 @@ import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**

@@ -1,12 +1,11 @@
 package io.wharf.table.partial;
 
-import io.wharf.common.CancellationPoints;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.CancellationException;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.wharf.common.AllocationBudget;
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -21,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -94,7 +94,8 @@ class SpilledPartialRowsTest {
     @Test
     void readOfStoredValuesEndsAtItsCancellation() {
         int rowCount = 1000;
-        StoredValues selection = spillRows(createRows(rowCount, _ -> LARGE_TEXT)).selectValues(Indexes.createRange(0, rowCount));
+        StoredValues selection =
+                spillRows(createRows(rowCount, _ -> LARGE_TEXT)).selectValues(Indexes.createRange(0, rowCount));
         // Drops the cached pages.
         System.gc();
 
