@@ -57,7 +57,7 @@ The last two runs had no failed request. **The target of 50 ms is missed**, and 
 - With a heap of 3 GB and 2,000 connections, the dashboards node had 526 allocation stalls in a run.
 - In overloaded runs the dashboards node lost its lease, because its store requests took over 5 s. The suspected cause was that fetch threads inherited a slow session's
   priority while they queued for the client's locks. They no longer do; the cause was not confirmed. A later reading of the store's client found no other: log entries, and catalog objects of up to 64 KiB,
-  take none of the permits of blob reads, and use another connection.
+  take none of the permits of blob reads, and use another connection. They did [share two locks](bugs/memory-and-overload/lease-renewal-waits-for-sessions.md) with sessions.
 - The wait of congested lookups for whole columns was removed: it made a table that cannot be cached wait for loads.
 
 ## Limits

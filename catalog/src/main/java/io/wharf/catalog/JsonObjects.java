@@ -13,6 +13,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
+import io.wharf.common.UniqueIds;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
 import io.wharf.store.ObjectStore;
@@ -20,7 +21,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
@@ -102,7 +102,7 @@ public final class JsonObjects {
             byte[] envelope = MAPPER.writeValueAsBytes(MAPPER.createObjectNode()
                     .put("formatVersion", formatVersion)
                     .putPOJO("value", value)
-                    .put("writeId", UUID.randomUUID().toString()));
+                    .put("writeId", UniqueIds.generateId()));
             ByteString fields = ByteString.copyFrom(envelope, 0, envelope.length - 1);
             return fields.concat(formatTrailer(computeChecksum(fields)));
         } catch (IOException e) {

@@ -10,7 +10,9 @@ import io.wharf.common.CLibrary;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,11 @@ final class FrameWriter {
     /** For writes on the sender's thread. It is a duplicate, because the event loop may close its own at any time. */
     private final @Nullable FileDescriptor socket;
 
+    /** The pending uses of {@link #socket}. */
+    private final Queue<Runnable> socketTasks = new ConcurrentLinkedQueue<>();
+
+    private final AtomicInteger socketTaskCount = new AtomicInteger();
+
     /** Call it on the event loop. {@code queuedBytes} counts the bytes that the socket has not accepted yet. */
     FrameWriter(RpcTransport transport, Channel channel, AtomicLong queuedBytes) {
         this.transport = transport;
@@ -33,7 +40,7 @@ final class FrameWriter {
         this.socket = transport.writesDirectly() && channel.isOpen() && channel instanceof UnixChannel unixChannel
                 ? duplicateDescriptor(unixChannel.fd())
                 : null;
-        var _ = channel.closeFuture().addListener(_ -> closeSocket());
+        var _ = channel.closeFuture().addListener(_ -> runSocketTask(this::closeSocket));
     }
 
     /** Releases {@code frame}. A failed write closes the connection. */
@@ -44,15 +51,30 @@ final class FrameWriter {
             writeThroughPipeline(frame);
             return;
         }
-        try {
-            writeDirectly(socket, frame);
-        } catch (IOException | RejectedExecutionException e) {
-            frame.release();
-            var _ = channel.close();
+        runSocketTask(() -> {
+            try {
+                writeDirectly(socket, frame);
+            } catch (IOException | RuntimeException e) {
+                frame.release();
+                var _ = channel.close();
+            }
+        });
+    }
+
+    /**
+     * Runs {@code task}, which must not throw, or leaves it to the thread that is running earlier ones. At a lock, a lease renewal or a commit
+     * could queue behind a session's virtual thread, and would stay blocked until that has a core.
+     */
+    private void runSocketTask(Runnable task) {
+        socketTasks.add(task);
+        if (socketTaskCount.getAndIncrement() == 0) {
+            do {
+                socketTasks.remove().run();
+            } while (socketTaskCount.decrementAndGet() > 0);
         }
     }
 
-    private synchronized void writeDirectly(FileDescriptor descriptor, ByteBuf frame) throws IOException {
+    private void writeDirectly(FileDescriptor descriptor, ByteBuf frame) throws IOException {
         if (descriptor.isOpen() && queuedBytes.get() == 0) {
             ByteBuffer bytes = frame.nioBuffer();
             frame.skipBytes(descriptor.write(bytes, bytes.position(), bytes.limit()));
@@ -71,9 +93,13 @@ final class FrameWriter {
         var _ = channel.writeAndFlush(frame, channel.newPromise().addListener(_ -> queuedBytes.addAndGet(-byteCount)));
     }
 
-    private synchronized void closeSocket() throws IOException {
-        if (socket != null) {
-            socket.close();
+    private void closeSocket() {
+        try {
+            if (socket != null) {
+                socket.close();
+            }
+        } catch (IOException _) {
+            // Linux releases the descriptor even if close fails.
         }
     }
 

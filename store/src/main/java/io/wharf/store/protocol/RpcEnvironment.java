@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -97,6 +98,12 @@ public final class RpcEnvironment implements Environment, AutoCloseable {
     @Override
     public long drawRandomLong() {
         return random.nextLong();
+    }
+
+    /** It avoids the lock of {@link SecureRandom}, at which the retry of a lease renewal would queue behind sessions. */
+    @Override
+    public Duration drawDuration(Duration bound) {
+        return Duration.ofNanos(ThreadLocalRandom.current().nextLong(bound.toNanos()));
     }
 
     @Override

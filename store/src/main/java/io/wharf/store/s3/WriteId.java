@@ -1,7 +1,7 @@
 package io.wharf.store.s3;
 
+import io.wharf.common.UniqueIds;
 import java.util.Map;
-import java.util.UUID;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 
 /** A unique value in an object's metadata, by which a writer recognises its own object after a lost response. */
@@ -9,7 +9,7 @@ record WriteId(String value) {
     private static final String FIELD_NAME = "wharf-write-id";
 
     static WriteId generateId() {
-        return new WriteId(UUID.randomUUID().toString());
+        return new WriteId(UniqueIds.generateId());
     }
 
     Map<String, String> toMetadata() {
