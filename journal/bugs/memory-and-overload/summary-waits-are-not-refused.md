@@ -10,8 +10,10 @@ This was found by reading and shown by a test. Neither benchmark was repeated, s
 **Fix.** These waits pass through an admission for the node, with the limits of cold reads. Each summary also has its own, because the quick updates of others would hide its backlog. One admission covers all attempts of a
 query: the release of a lock wakes every waiter, which would look like progress.
 
+That left the admitted queries waiting for the end of the work. A query that has waited 5 s behind 16 others now gets 53000, and so does any after 2 minutes. The build or update continues.
+
 **Rejected.** A time limit after which the query scans: hundreds of waiters would then start the scan that the summary replaces.
 
-**Cost.** While a first build or a large update keeps over 16 queries waiting for more than 2 to 5 s, further ones get 53000. Those that were admitted still wait for its end.
+**Cost.** While a first build or a large update keeps over 16 queries waiting for more than 2 to 5 s, further ones get 53000. So do those of a burst beyond the first 16, which used to be served. The first 16 wait, so that a small connection pool is not refused.
 
-**Test.** `SummaryOverloadTest`.
+**Tests.** `SummaryOverloadTest`, `ReadAdmissionTest`.

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class AdmissionQueue {
     private static final Duration MAX_EXPECTED_BURST_WAIT = Duration.ofSeconds(60);
-    private static final Duration MAX_ELAPSED_WAIT = Duration.ofMinutes(2);
+    static final Duration MAX_ELAPSED_WAIT = Duration.ofMinutes(2);
     private static final int MAX_WAITING_COUNT = 10_000;
 
     private record Waiter(CompletableFuture<Boolean> grant, long arrivalNanos) {}

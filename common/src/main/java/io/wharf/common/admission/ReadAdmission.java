@@ -1,9 +1,11 @@
 package io.wharf.common.admission;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
 import io.wharf.common.Cancellation;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Supplier;
@@ -21,16 +23,45 @@ public final class ReadAdmission {
             DelayLimits.INTERACTIVE.warmupDuration(),
             Duration.ofSeconds(1));
 
+    /** How long an admitted wait may last behind more than the guaranteed number of earlier ones. */
+    private static final Duration MAX_EXCESS_WAIT = Duration.ofSeconds(5);
+
+    private static final ScopedValue<Wait> CURRENT_WAIT = ScopedValue.newInstance();
+
+    private final class Wait {
+        private final long startNanos = ticker.read();
+        private final @Nullable Wait enclosing = CURRENT_WAIT.isBound() ? CURRENT_WAIT.get() : null;
+
+        void checkDuration() {
+            long elapsedNanos = ticker.read() - startNanos;
+            if (elapsedNanos > AdmissionQueue.MAX_ELAPSED_WAIT.toNanos()
+                    || (elapsedNanos > MAX_EXCESS_WAIT.toNanos() && !isGuaranteed(this))) {
+                throw LIMITS.createRefusal(resource);
+            }
+            if (enclosing != null) {
+                enclosing.checkDuration();
+            }
+        }
+    }
+
     private final String resource;
+    private final Ticker ticker;
 
     // Guarded by this.
-    private final Backlog backlog = new Backlog(LIMITS, Ticker.systemTicker());
+    private final Backlog backlog;
+    private final Set<Wait> waits = new LinkedHashSet<>();
     private final Set<Cancellation> admittedStatements = Collections.newSetFromMap(new WeakHashMap<>());
     private int runningCount;
 
     /** @param resource the noun phrase with which a refusal names what is read */
     public ReadAdmission(String resource) {
+        this(resource, Ticker.systemTicker());
+    }
+
+    ReadAdmission(String resource, Ticker ticker) {
         this.resource = resource;
+        this.ticker = ticker;
+        this.backlog = new Backlog(LIMITS, ticker);
     }
 
     /** Runs {@code read}, or throws 53000 during an overload. Only the first read of a write statement can be refused. */
@@ -49,6 +80,42 @@ public final class ReadAdmission {
             read.run();
             return true;
         });
+    }
+
+    /** Like {@link #callRead}, for a wait for the work of other threads. A statement's wait may also be refused later, by {@link #checkWait}. */
+    public <T extends @Nullable Object> T callWait(Supplier<T> work) {
+        if (Cancellation.findCurrent() == null) {
+            return callRead(work);
+        }
+        return callRead(() -> {
+            Wait wait = startWait();
+            try {
+                return ScopedValue.where(CURRENT_WAIT, wait).call(work::get);
+            } finally {
+                endWait(wait);
+            }
+        });
+    }
+
+    /** Throws 53000 if an enclosing {@link #callWait} has lasted too long. Call it periodically. */
+    public static void checkWait() {
+        if (CURRENT_WAIT.isBound()) {
+            CURRENT_WAIT.get().checkDuration();
+        }
+    }
+
+    private synchronized Wait startWait() {
+        Wait wait = new Wait();
+        waits.add(wait);
+        return wait;
+    }
+
+    private synchronized void endWait(Wait wait) {
+        waits.remove(wait);
+    }
+
+    private synchronized boolean isGuaranteed(Wait wait) {
+        return Iterables.contains(Iterables.limit(waits, LIMITS.guaranteedWaitingCount()), wait);
     }
 
     private synchronized void startRead() {

@@ -238,7 +238,7 @@ public final class SummaryCache implements AutoCloseable {
      * need no core meanwhile, so no other queue counts them. Background work is not refused.
      */
     <T extends @Nullable Object> T admitWait(Supplier<T> wait) {
-        return Cancellation.findCurrent() == null ? wait.get() : updateAdmission.callRead(wait);
+        return Cancellation.findCurrent() == null ? wait.get() : updateAdmission.callWait(wait);
     }
 
     @VisibleForTesting

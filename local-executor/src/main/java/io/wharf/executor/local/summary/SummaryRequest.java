@@ -112,7 +112,7 @@ record SummaryRequest(
             // One admission covers all attempts, since the release of a lock wakes queries that then wait again.
             return entry.waitAdmission
                     .get()
-                    .<SummaryUpdate.@Nullable Answer>callRead(() ->
+                    .<SummaryUpdate.@Nullable Answer>callWait(() ->
                             cache.<SummaryUpdate.@Nullable Answer>admitWait(() -> repeatUpdate(entry, interruption)));
         }
     }

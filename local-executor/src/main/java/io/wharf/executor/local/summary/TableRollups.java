@@ -231,7 +231,7 @@ final class TableRollups {
             }
             return null;
         }
-        return buildAdmission.callRead(() -> awaitResult(query, demand, request));
+        return buildAdmission.callWait(() -> awaitResult(query, demand, request));
     }
 
     private @Nullable Rows awaitResult(RollupQuery query, RollupAdvisor.Demand demand, SummaryRequest request) {

@@ -1,17 +1,24 @@
 package io.wharf.executor.local.summary;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.Cancellation;
+import io.wharf.common.admission.ReadAdmission;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Lets one query do work that concurrent ones would repeat. Its release wakes all of them at once. */
 final class WorkLock {
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
     private final AtomicReference<@Nullable CompletableFuture<Void>> release = new AtomicReference<>();
 
     /** Takes the lock and returns null, or returns a future for its release. */
@@ -46,9 +53,17 @@ final class WorkLock {
         Objects.requireNonNull(release.getAndSet(null)).complete(null);
     }
 
-    /** Waits for {@code future}, which is cancelled together with {@code cancellation}. */
+    /** Waits for {@code future}, which is cancelled together with {@code cancellation}, or when {@link ReadAdmission#checkWait} refuses the wait. */
     static void awaitCompletion(CompletableFuture<?> future, Cancellation cancellation) {
         try (Cancellation.Registration _ = cancellation.addListener(() -> future.cancel(false))) {
+            while (!future.isDone()) {
+                ReadAdmission.checkWait();
+                try {
+                    var _ = Uninterruptibles.getUninterruptibly(future, CHECK_INTERVAL);
+                } catch (ExecutionException | TimeoutException _) {
+                    // The join reports a failure.
+                }
+            }
             future.join();
         } catch (CancellationException e) {
             cancellation.throwIfCancelled();
@@ -56,6 +71,8 @@ final class WorkLock {
         } catch (CompletionException e) {
             Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
             throw e;
+        } finally {
+            future.cancel(false);
         }
     }
 }

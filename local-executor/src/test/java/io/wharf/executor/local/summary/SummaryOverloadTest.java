@@ -1,6 +1,7 @@
 package io.wharf.executor.local.summary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -37,6 +38,40 @@ class SummaryOverloadTest {
             assertThat(queue.tryAcquireLock()).isTrue();
 
             expectRefusal(() -> fixture.runLocally(sql, fixture.getDatabase().getSnapshot()), queue::releaseLock);
+        }
+    }
+
+    /** All queries arrive before the overload begins, so none is refused on arrival. */
+    @Test
+    void refusesTheAdmittedExcessWhileAnUpdateIsBlocked(@TempDir Path directory) {
+        try (SummaryFixture fixture = new SummaryFixture(directory, 1)) {
+            String sql = "SELECT min(price), max(price) FROM facts";
+            fixture.repeatQuery(sql);
+            fixture.getDatabase().insertFacts(5000);
+            UpdateQueue queue = fixture.listEntries().getFirst().currentUpdates;
+            assertThat(queue.tryAcquireLock()).isTrue();
+            Supplier<List<String>> query =
+                    () -> fixture.runLocally(sql, fixture.getDatabase().getSnapshot());
+            List<CompletableFuture<List<String>>> runs = IntStream.range(0, 40)
+                    .mapToObj(_ -> CompletableFuture.supplyAsync(
+                            () -> new Cancellation().runWithCancellableWaits(query), Thread::startVirtualThread))
+                    .toList();
+
+            try {
+                await().atMost(TIMEOUT)
+                        .until(() -> runs.stream().filter(Future::isDone).count() >= 40 - 16);
+            } finally {
+                queue.releaseLock();
+            }
+
+            await().atMost(TIMEOUT).until(() -> runs.stream().allMatch(Future::isDone));
+            List<String> expectedRows = query.get();
+            assertThat(runs)
+                    .anyMatch(run -> !run.isCompletedExceptionally())
+                    .allMatch(run -> run.isCompletedExceptionally()
+                            ? run.exceptionNow() instanceof WharfException refusal
+                                    && refusal.getSqlState() == SqlState.INSUFFICIENT_RESOURCES
+                            : run.resultNow().equals(expectedRows));
         }
     }
 
