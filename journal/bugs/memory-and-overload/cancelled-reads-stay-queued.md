@@ -20,6 +20,11 @@ caches, without which the retries would never succeed.
 only loads of columns and key indexes, and one read of a scan. They filled the link: the next lookup got 57P03 after 45 s, and took 38 s before the fix (one run each; the proxy did not share the link
 fairly). All answers were right afterwards. Giving lookups priority over background loads was not tried.
 
+The queued column loads of cancelled statements now run on one thread of their own, and regain their priority when a statement needs them. They occupied all loaders before. That run was not repeated.
+
+**Still open.** Column loads that have started, background loads and loads of key indexes continue. Aborting a key index like other reads was rejected: it is downloaded as one file, so an abort discards all progress, and
+a statement whose timeout is shorter than the download would never succeed. That needs downloads that can resume.
+
 **Cost.** That wait, on a node whose statements time out. An abort closes a connection to S3, and discards the bytes that it has received.
 
-**Tests.** `ColdColumnOverloadTest.skipsTheQueuedReadsOfACancelledStatement`, `AbandonedReadTest`, `TimeBoundKnownIssuesTest.endsAStartedReadWithItsStatement`.
+**Tests.** `ColdColumnOverloadTest.skipsTheQueuedReadsOfACancelledStatement`, `AbandonedReadTest`, `AbandonedBuildTest`, `TimeBoundKnownIssuesTest.endsAStartedReadWithItsStatement`, and its known issue `endsTheLoadOfAKeyIndexWithItsStatement`.

@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.Ticker;
+import io.wharf.cluster.harness.KnownIssue;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.AdmissionQueue;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.state.StoredFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +67,24 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
 
     @Test
     void endsAStartedReadWithItsStatement() {
+        assertReadEndsWithItsStatement(table -> table::readCounters);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the end of the read after its statement")
+    void endsTheLoadOfAKeyIndexWithItsStatement() {
+        assertReadEndsWithItsStatement(table -> () -> {
+            try (PinnedSnapshot snapshot = table.acquireSnapshot()) {
+                return ((StoredFile) CounterTable.listSealedSegments(snapshot, true)
+                                .getFirst()
+                                .data())
+                        .loadKeyIndex();
+            }
+        });
+    }
+
+    /** Storage never answers the first read of a data object. */
+    private void assertReadEndsWithItsStatement(Function<CounterTable, Supplier<Object>> createStatement) {
         startNode("ingest-0").createCounters(DATABASE).putRange(0, CounterTable.BULK_ROW_COUNT, 1);
         InProcessNode reader = startNode("science-0");
         CounterTable table = reader.openCounters(DATABASE);
@@ -81,7 +104,7 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
         });
         try {
             CompletableFuture<?> statement =
-                    runInBackground(() -> cancellation.runWithCancellableWaits(table::readCounters));
+                    runInBackground(() -> cancellation.runWithCancellableWaits(createStatement.apply(table)));
             getResult(readStart);
             cancelStatement();
             assertFailsWith(SqlState.QUERY_CANCELED, () -> getResult(statement));

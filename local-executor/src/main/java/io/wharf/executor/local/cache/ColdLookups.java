@@ -197,7 +197,8 @@ final class ColdLookups {
             startLoad(file, demand.uses(), isLoadAdmitted);
         } else if (missingBytes > 0 && fileReadNanos >= 2 * loadNanos && loadingFiles.contains(file)) {
             // A frequently read file gets priority over the queued ones, and its columns load in parallel.
-            var _ = file.requestStructures(demand.uses(), file.estimateSizeBytes(demand.uses(), _ -> true));
+            var _ = file.requestStructures(
+                    demand.uses(), file.estimateSizeBytes(demand.uses(), _ -> true), new Cancellation());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.Cancellation;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
@@ -228,12 +229,12 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     }
 
     /** Calls {@link LazyStructure#requestBuild} for the missing structures. */
-    CompletableFuture<Void> requestStructures(List<ColumnUse> uses, long awaitedBytes) {
+    CompletableFuture<Void> requestStructures(List<ColumnUse> uses, long awaitedBytes, Cancellation waiter) {
         return CompletableFuture.allOf(uses.stream()
                 .filter(use -> !isDeferred(use))
                 .map(this::getLazyStructure)
                 .filter(structure -> !structure.isBuilt())
-                .map(structure -> structure.requestBuild(awaitedBytes))
+                .map(structure -> structure.requestBuild(awaitedBytes, waiter))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -3,6 +3,9 @@ package io.wharf.executor.local.cache;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.table.cache.ReadStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -13,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * parks, since tens of milliseconds on its carrier would delay other sessions.
  */
 final class LazyStructure<T> {
-    private record PendingBuild<T>(CompletableFuture<T> result, int sizeClass) {}
+    /** {@code waiters} is guarded by the structure's monitor. */
+    private record PendingBuild<T>(CompletableFuture<T> result, int sizeClass, List<Cancellation> waiters) {}
 
     private final Supplier<T> builder;
     private final LoaderPools loaders;
@@ -44,21 +48,43 @@ final class LazyStructure<T> {
         if (!Thread.currentThread().isVirtual()) {
             return buildOnce();
         }
-        return Cancellation.awaitCancellably(requestBuild(0));
+        return Cancellation.awaitCancellably(
+                requestBuild(0, Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new)));
     }
 
     /** Queues the build for a query that waits for {@code awaitedBytes} in all, unless it is queued for as small a query. */
-    synchronized CompletableFuture<T> requestBuild(long awaitedBytes) {
+    synchronized CompletableFuture<T> requestBuild(long awaitedBytes, Cancellation waiter) {
         int sizeClass = LoaderPools.getSizeClass(awaitedBytes);
         PendingBuild<T> pending = pendingBuild;
         CompletableFuture<T> result = pending == null ? new CompletableFuture<>() : pending.result;
+        List<Cancellation> waiters = pending == null ? new ArrayList<>(1) : pending.waiters;
+        waiters.add(waiter);
         if (pending == null || sizeClass < pending.sizeClass) {
             var _ = result.completeAsync(
                     ReadStatistics.propagateScope(this::runPendingBuild),
-                    build -> loaders.queueAwaitedBuild(sizeClass, build));
-            pendingBuild = new PendingBuild<>(result, sizeClass);
+                    build -> loaders.queueAwaitedBuild(sizeClass, () -> runOrDeferBuild(build)));
+            pendingBuild = new PendingBuild<>(result, sizeClass, waiters);
         }
         return result;
+    }
+
+    /** A build whose statements are all cancelled still runs, or a statement with a short timeout might never succeed. */
+    private void runOrDeferBuild(Runnable build) {
+        if (tryAbandonBuild()) {
+            loaders.queueAbandonedBuild(build);
+        } else {
+            build.run();
+        }
+    }
+
+    /** Returns whether no statement waits for the pending build. The next request then queues it again. */
+    private synchronized boolean tryAbandonBuild() {
+        PendingBuild<T> pending = pendingBuild;
+        if (pending == null || !pending.waiters.stream().allMatch(Cancellation::isCancelled)) {
+            return false;
+        }
+        pendingBuild = new PendingBuild<>(pending.result, Integer.MAX_VALUE, new ArrayList<>(0));
+        return true;
     }
 
     private T runPendingBuild() {

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
@@ -48,6 +49,14 @@ final class LoaderPools implements AutoCloseable {
             TimeUnit.SECONDS,
             new PriorityBlockingQueue<>(threadCount, AwaitedBuild.ORDER),
             createFactory("column-loader-"));
+    private final ExecutorService abandonedLoader = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            createFactory("column-abandoned-"),
+            new ThreadPoolExecutor.DiscardPolicy());
     private final ExecutorService warmers =
             Executors.newFixedThreadPool(Math.ceilDiv(threadCount, 2), createFactory("column-warming-"));
     private final ExecutorService backgroundLoaders =
@@ -68,6 +77,11 @@ final class LoaderPools implements AutoCloseable {
     /** Queues a build for which a query waits, before those of a higher {@code sizeClass}. */
     void queueAwaitedBuild(int sizeClass, Runnable build) {
         loaders.execute(new AwaitedBuild(sizeClass, buildCount.getAndIncrement(), build));
+    }
+
+    /** Queues a build whose queries were cancelled. Those run one at a time, which leaves the link to storage to later statements. */
+    void queueAbandonedBuild(Runnable build) {
+        abandonedLoader.execute(build);
     }
 
     /** Runs {@code decoder} on the calling thread. Together, decoders leave a quarter of the cores to sessions. */
@@ -104,6 +118,7 @@ final class LoaderPools implements AutoCloseable {
     public void close() {
         loaders.shutdown();
         warmers.shutdown();
+        abandonedLoader.shutdownNow();
         backgroundLoaders.shutdownNow();
         lookupLoaders.shutdownNow();
         rowReaders.shutdown();

@@ -412,7 +412,7 @@ public final class TableCache {
                 .sum();
         LoaderPools.awaitTasks(
                 coldFiles.reversed().stream()
-                        .map(file -> file.requestStructures(uses, awaitedBytes))
+                        .map(file -> file.requestStructures(uses, awaitedBytes, cancellation))
                         .toList(),
                 cancellation);
     }
