@@ -11,3 +11,13 @@
 **Cost.** `add-node` needs the bucket. If that is down, the node is added, and the command fails and should be repeated.
 
 **Test.** `SplitStoreTest.runningProcessKeepsTheBucketWhileAllStorageNodesAreReplaced` and `DataBucketTest`.
+
+## A start with an outdated configuration
+
+**Found by** a model-run tester, by reading.
+
+**Symptom.** A process whose configuration still named a removed storage node replaced the claim with its own addresses. A later one that listed only added nodes was refused.
+
+**Fix.** A start only adds addresses, with a conditional write. `claim-bucket` still replaces them.
+
+**Test.** `SplitStoreTest.keepsAddedStorageNodesInTheClaimAfterAStartWithAnOutdatedConfiguration`.

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,16 @@ public final class DataBucket {
 
     private record Attachment(String location) {}
 
-    private record Claim(List<String> storageAddresses) {}
+    private record Claim(List<String> storageAddresses) {
+        /** Does not change a claim that another copy of the cluster has meanwhile taken. */
+        Claim addAddresses(List<String> addresses) {
+            return Collections.disjoint(storageAddresses, addresses)
+                    ? this
+                    : new Claim(Stream.concat(storageAddresses.stream(), addresses.stream())
+                            .distinct()
+                            .toList());
+        }
+    }
 
     /**
      * Rises first in the catalog and then in the bucket, so only an outdated copy of the catalog has a lower one than the bucket. Nodes
@@ -333,7 +343,13 @@ public final class DataBucket {
                             .formatted(configured.location(), addresses, configured.storageAddresses()));
         }
         if (!addresses.containsAll(configured.storageAddresses())) {
-            writeClaim(configured);
+            // The configuration may predate add-node, so it removes no address.
+            var _ = new JsonObjects(configured.store())
+                    .updateValue(
+                            CLAIM_KEY,
+                            Claim.class,
+                            claim,
+                            stored -> stored.addAddresses(configured.storageAddresses()));
         }
     }
 

@@ -158,6 +158,17 @@ class SplitStoreTest {
         assertThat(createStore(bucket, "y:1").getObject(FILE_KEY + "2")).isPresent();
     }
 
+    @Test
+    void keepsAddedStorageNodesInTheClaimAfterAStartWithAnOutdatedConfiguration() {
+        store.bucket().attachToNewCluster();
+        store.putObject(FILE_KEY, CONTENT);
+        assertThat(createStore(bucket, "b:1", "x:1").getObject(FILE_KEY)).isPresent();
+
+        assertThat(createStore(bucket, "a:1", "b:1").getObject(FILE_KEY)).isPresent();
+
+        assertThat(createStore(bucket, "x:1").getObject(FILE_KEY)).isPresent();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"x:1", "a:1"})
     void refusesToAttachACopyToTheBucketOfItsOriginal(String address) {
