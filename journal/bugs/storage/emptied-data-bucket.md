@@ -20,3 +20,14 @@ So a replica that lacks an acknowledged upload has an unknown token. Concurrent 
 **Cost.** Each upload makes about seven more sequential requests to the bucket, one of them a conditional write, and two writes of the catalog. Each listing or batch of deletes reads both once more. Reads of existing objects and inline commits are unchanged.
 
 **Test.** `SplitStoreTest.usesNoBucketThatIsTemporarilyEmpty`, `acknowledgesNoWriteIfTheBucketWasReplacedAfterItsCheck`, `refusesAnOldReplicaOfTheBucket`, `refusesAReplicaThatLacksOnlyTheLastFile`, `neverAcceptsBothAnUploadAndAReplicaThatLacksIt` and `claimsTheBucketBesideARunningNode`.
+
+## No check of bounded cost refuses every such replica
+
+A failover has no signal: the endpoint, the token and the ETags stay the same. Take any check before a write, and a referenced object that it neither reads nor lists. The bucket without that object is a possible replica, and gives the check the same answers. So each write would have to list the whole bucket.
+
+| Design | Obstacle |
+|---|---|
+| The token names the uploads of the last minutes | Replication has no upper bound on its lag. Each upload would read all those objects, and a node of an earlier release deletes them without updating the list, which would stop the bucket |
+| A periodic listing | It refuses the replica only after writes have gone to it, when the original is refused too. It would turn one missing file into an outage of all tables |
+
+A refusal would not restore a file either. What remains is that a missing object causes errors and no further damage. Data objects are immutable and have unique keys, so it can be copied at any later time. The collector takes references from the log and the current checkpoint, and stops if that is missing. `MissingDataObjectTest` removes data files, indexes, checkpoint manifests and chunks. Reads fail with 72000 or XX001, `wharf verify` reports the objects, and after further commits and collections the same node reads all rows once they return.
