@@ -40,8 +40,38 @@
 
 **Cost.** One request to each node after a start. The only holder of a chosen map delays its shards by up to 2 s.
 
+## From a copy that ran with two nodes
+
+**Found by** the model-run developer of the stamps.
+
+**Symptom.** The copy ran with two nodes and the witness. Its disk was accepted, and its rows replaced the original's.
+
+**Cause.** A replica stamped its disk only while both peers had caught up.
+
+**Fix.** A rejoin through one peer draws a *pair stamp*. Its fences store it on both replicas, and its exclusion record on the witnesses, so it is durable before the first vote and needs no further request. As before, it has two holders besides the disk, of which at most one is bad. A witness restores the stamps from the replicas after its start. Sequence numbers now rise with the epoch, so that the stamps after `--accept-data-loss` exceed the pair stamps of the lost disks.
+
+**Rejected.** Refusing a disk that claims an exclusion of which neither its partner nor a witness knows: the peers' next fence removes that evidence. Stamping once the pair is complete: it acknowledges writes before that.
+
+**Format.** The stamps share the map that releases since e86d9ad0 merge, and those take a pair-stamped disk for an unstamped one. A witness says in its reply whether it stores stamps. So no format version is needed.
+
+**Cost.** About 20 bytes in a replica's state, and 60 in a witness's record. If one disk of a pair is old or empty and all witnesses are down, the other disk is undecided until a witness returns.
+
+**Test.** `PairedCopyScenarioTest`.
+
+## A chosen map that only the departed node holds
+
+**Found by** a model-run tester of storage, by reading.
+
+**Symptom.** Without witnesses, only the departed node had learned the last step of the move of the register's shard. The successor's disk was emptied, and all nodes restarted. The shard waited for good.
+
+**Cause.** The successor needed an answer from the departed node, which withheld its map. That map had removed the replica whose stamp could have verified it.
+
+**Fix.** A peer's accepted value of the register verifies the map too.
+
+**Test.** `CopiedDiskScenarioTest.spreadsChosenMapThatOnlyTheDepartedNodeHolds`.
+
 ## Limits
 
-The stamps need cluster format version 5, and all three nodes of the copy running together once. Without a new stamp, a copy's disk looks like the current one of a node whose partner has lost their common writes, which must be accepted. Its map then spreads only if the peers cannot read the register, and one of them is still in the register's shard.
+The stamps need cluster format version 5, and the copy's node must have finished its last rejoin, with both peers or with one and a witness. Its map otherwise spreads only if the peers cannot read the register, and one of them is still in the register's shard.
 
-For a copy that ran with two nodes and the witnesses, one check was designed and not built: refuse a disk that claims an exclusion of which neither its partner nor any witness knows. But the peers' next fence raises their epochs and removes that evidence, so the disk would be accepted at its next start. A stamp for pairs would be durable, but was not tried. Such a disk is already provably old once the original has restarted that node or purged a tombstone. `UnrecognizedDiskTest` is expected to fail.
+Without witnesses, two nodes of a copy serve if the third was excluded when it was taken, or with `--trust-disk`. The disks of the original and one of the copy are then exactly those of a single cluster in which the partner was rolled back, where that disk alone has the last writes and must be accepted. A stamp on the partner alone would decide only once the original's partner has caught up. It would also replace the stamp that all three know, and so let the disk of a copy that once ran with three nodes pass. `UnrecognizedDiskTest` is expected to fail.

@@ -1,4 +1,4 @@
-# A redirected move leaves an empty replica: open
+# A redirected move left an empty replica
 
 **Found by** the store's simulation with automatic replacement, in 2 of about 4,200 seeds (21574 and 22112). 5,500 other seeds on e86d9ad0 did not show it, but the code named below is the same there.
 
@@ -11,6 +11,12 @@
 3. W returns before that copy. It is no longer timed out, so X copies W, which has no votes, and counts as an empty disk.
 4. Another disk fails before X has rejoined. X and W report `recovering` meanwhile.
 
-**Attempt**, on paper only. X could copy the complete pair whenever its predecessor is damaged. In seed 22112 that pair had just restarted and did not vote, so X would also have to wait for it, which blocks the handover if the pair needs X to rejoin.
+X also counted as empty if the other disk failed before or during its copy from the pair, although it still had all records.
 
-**Test.** `RedirectedHandoverTest` is expected to fail.
+**Fix.** A node that receives its replica back keeps its state. It copies W only if W's disk version is at least its own, and otherwise continues like a replica that has restarted. Before a copy from the pair, it discards its differing records only if a purge or `--trust-disk` may have voided them, because a discard marks the disk as damaged.
+
+**Rejected.** Copying the complete pair whenever W is damaged: a pair with one restarted and one empty disk needs X to rejoin.
+
+**Cost.** If W had voted and then lost its disk, X counts as an old disk instead of an empty one. Either is the shard's one bad disk.
+
+**Tests.** `RedirectedMoveScenarioTest`, and `StoreSimulationTest.passesTheSeedOfARedirectedMoveAndOneBadDisk`.

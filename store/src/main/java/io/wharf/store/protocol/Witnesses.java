@@ -55,6 +55,9 @@ public final class Witnesses {
             WitnessEntry.Builder entry = merged.getEntriesBuilder(position);
             entry.setVersion(Comparators.max(entry.getVersion(), other.getVersion(), VERSION_ORDER))
                     .setExcludedEpoch(Math.max(entry.getExcludedEpoch(), other.getExcludedEpoch()));
+            if (other.getStamp().getSequenceNumber() > entry.getStamp().getSequenceNumber()) {
+                entry.setStamp(other.getStamp());
+            }
         }
         return merged.build();
     }

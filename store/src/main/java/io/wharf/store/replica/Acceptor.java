@@ -313,6 +313,9 @@ final class Acceptor {
         ShardState.Builder state = fence.getOutdatesOtherDisks()
                 ? mergePurgeEpochs(fence.getEpoch(), fence.getEpoch())
                 : status.getState().toBuilder();
+        if (fence.hasStoreJoinStamp()) {
+            state = JoinStamps.applyRequest(state.build(), fence.getStoreJoinStamp());
+        }
         if (!fence.hasExcludedNode()) {
             state.clearExcludedNode().clearComplete();
         } else if (!excludesNode(state.build(), fence.getExcludedNode())) {
@@ -341,6 +344,9 @@ final class Acceptor {
     private void startVoting(ShardState sources) {
         ShardState.Builder state = mergeEpochs(sources).setVersion(sources.getVersion());
         JoinStamps.mergeStamps(state, sources);
+        if (sources.hasPairStamp()) {
+            JoinStamps.confirmPairStamp(state, sources.getPairStamp());
+        }
         // A fence of the excluded node during the copy has cleared the exclusion, and with it the completeness.
         setState(state.setDamaged(false).setComplete(sources.getComplete() && state.hasExcludedNode()));
         status = status.toBuilder()

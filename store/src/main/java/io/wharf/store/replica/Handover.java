@@ -7,6 +7,7 @@ import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.Shards;
+import io.wharf.store.protocol.Witnesses;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
  * Lets the target of a move take the place of its predecessor. To the rest of the protocol, the replica at that position
  * stops and then restarts: with the predecessor's records and state, or with an empty disk if the predecessor is lost.
  * A copy from a complete pair replaces all votes of the replica that it has excluded, so a silent predecessor is no bad disk.
+ * Only a node to which a redirected move returns the replica begins with a state that is not damaged.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
@@ -95,11 +97,18 @@ final class Handover {
             int predecessor = shard.getShard().getDeparting().getNode();
             Optional<Peer> substitute = findSubstitute(predecessor, nodeIndex);
             Peer source = substitute.orElseGet(() -> Peer.fetchReplica(shard, predecessor));
-            RecordCopy.discardDifferingRecords(self, source);
-            RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.COPY, this::omitValuesIfFull);
-            state = substitute.isPresent() ? deriveExcludedState(source.getState()) : source.getState();
-            transferringPredecessor =
-                    Optional.of(source).filter(peer -> peer.status().getTransfersVotes());
+            if (substitute.isEmpty() && isAhead(self.getState(), source.getState())) {
+                state = self.getState();
+            } else {
+                // A discard marks the disk as damaged, which an interruption of the copy would make a second bad disk.
+                if (substitute.isEmpty() || !mayKeepRecords(self.getState(), source.getState())) {
+                    RecordCopy.discardDifferingRecords(self, source);
+                }
+                RecordCopy.copyHigherRecords(self, List.of(source), RecordCopy.LostValues.COPY, this::omitValuesIfFull);
+                state = substitute.isPresent() ? deriveExcludedState(source.getState()) : source.getState();
+                transferringPredecessor =
+                        Optional.of(source).filter(peer -> peer.status().getTransfersVotes());
+            }
         }
         WitnessView witnesses = WitnessView.startPoll(shard).get();
         Map<Integer, Peer> peers = Peer.pollReplicas(shard);
@@ -128,6 +137,19 @@ final class Handover {
         LOG.info("took over a replica of shard {}", shard.getShard().getFirstSlot());
     }
 
+    /** Returns whether the local replica has left this position intact, and its predecessor holds no later vote of it. */
+    private static boolean isAhead(ShardState localState, ShardState predecessorState) {
+        return !localState.getDamaged()
+                && Witnesses.VERSION_ORDER.compare(localState.getVersion(), predecessorState.getVersion()) > 0;
+    }
+
+    /** Returns whether the local records are earlier votes of this position, which no purge or trusted pairing has voided. */
+    private static boolean mayKeepRecords(ShardState localState, ShardState completeState) {
+        return !localState.getDamaged()
+                && localState.getPurgePreparedEpoch() >= completeState.getPurgedEpoch()
+                && localState.getTrustedEpoch() == completeState.getTrustedEpoch();
+    }
+
     /** Returns the source to use instead of a silent {@code predecessor}, whose position {@code member} has in this version. */
     private Optional<Peer> findSubstitute(int predecessor, int member) {
         return shard.isNodeTimedOut(predecessor)
@@ -143,6 +165,7 @@ final class Handover {
                 .clearSyncedEpoch()
                 .clearStampedJoinEpoch()
                 .clearOwnStampIds()
+                .clearPairStamp()
                 .setVersion(DiskVersion.newBuilder()
                         .setJoinEpoch(Math.max(0, completeState.getSyncedEpoch() - 1))
                         .setChangeCount(Long.MAX_VALUE))

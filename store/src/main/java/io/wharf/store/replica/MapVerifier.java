@@ -5,10 +5,12 @@ import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
+import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Environment;
 import io.wharf.store.protocol.Environment.Exchange;
 import io.wharf.store.protocol.Environment.Response;
 import io.wharf.store.protocol.MapRegister;
+import io.wharf.store.protocol.Messages;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.ShardRouter;
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
  * node neither passes the map on nor plans its successor.
  *
  * <p>Usually another node has the same map. Otherwise the peers learn it from the register, unless they need this node for a
- * quorum. Only then does a peer's knowledge of this disk's join stamp suffice.
+ * quorum. Only then does a peer's vote for the map suffice, or its or a witness's knowledge of this disk's join stamp.
  */
 final class MapVerifier {
     private static final Duration REGISTER_TIMEOUT = Duration.ofSeconds(2);
@@ -94,34 +96,49 @@ final class MapVerifier {
         return maps;
     }
 
-    /** Returns whether the local replica of the register may have learned a chosen map that its peers cannot learn without it. */
+    /** Returns whether this node may have learned a chosen map that its peers cannot learn without it. */
     private boolean isSoleHolder(
             NodeReplicas.Assignment assignment, ShardLayout layout, Map<Integer, ShardMap> peerMaps) {
         Replica replica = assignment.findReplica(layout.getSlot(MapRegister.KEY));
-        if (replica == null || replica.isIncoming(nodeIndex)) {
-            return false;
-        }
         return peerMaps.entrySet().stream()
                 .filter(peer -> peer.getValue().getVersion() < layout.getVersion()
-                        && Shards.findReplica(replica.getShard(), peer.getKey()).isPresent()
-                        && knowsLocalDisk(peer.getKey(), peer.getValue(), replica))
+                        && ((replica != null && knowsLocalDisk(peer.getKey(), peer.getValue(), replica))
+                                || hasAcceptedMap(peer.getKey(), peer.getValue(), layout.getMap())))
                 .map(Map.Entry::getValue)
                 .max(Comparator.comparingLong(ShardMap::getVersion))
                 .filter(peerMap -> mayBeInRegister(layout, peerMap))
                 .isPresent();
     }
 
+    /** This is the only evidence for a map that has removed the local replica, and with it the stamp. */
+    private boolean hasAcceptedMap(int node, ShardMap peerMap, ShardMap localMap) {
+        ShardClient client = createRouter(peerMap).getShard(MapRegister.KEY);
+        if (!client.getNodes().contains(node)) {
+            return false;
+        }
+        Request.Builder request = client.createRequest();
+        request.getFetchRecordsBuilder().addRecordsBuilder().setKey(MapRegister.KEY);
+        return client.callNodeWithinRound(node, request).getRecordsList().stream()
+                .anyMatch(record -> Messages.parseMessage(ShardMap.parser(), record.getContent())
+                        .equals(localMap));
+    }
+
     /** A position keeps its stamps when the shard is split or moved, so those of different versions are comparable. */
     private boolean knowsLocalDisk(int node, ShardMap peerMap, Replica replica) {
-        ShardClient client = createRouter(peerMap).getShard(MapRegister.KEY);
-        Reply reply = client.callNodeWithinRound(node, client.createRequest().setGetStatus(true));
         MapShard shard = replica.getShard();
+        if (replica.isIncoming(nodeIndex) || Shards.findReplica(shard, node).isEmpty()) {
+            return false;
+        }
+        ShardRouter peerRouter = createRouter(peerMap);
+        ShardClient client = peerRouter.getShard(MapRegister.KEY);
+        Reply reply = client.callNodeWithinRound(node, client.createRequest().setGetStatus(true));
         int position = replica.isDeparting(nodeIndex)
                 ? shard.getMovingPosition()
                 : Shards.listMemberNodes(shard).indexOf(nodeIndex);
+        ShardState state = replica.getStatus().getState();
         return reply.getCode() == Reply.Code.OK
-                && !JoinStamps.lacksStamp(
-                        reply.getStatus().getState(), replica.getStatus().getState(), position);
+                && (!JoinStamps.lacksStamp(reply.getStatus().getState(), state, position)
+                        || JoinStamps.isKnownToWitness(new ShardClient(peerRouter, shard, 0), state, position));
     }
 
     private boolean mayBeInRegister(ShardLayout layout, ShardMap peerMap) {

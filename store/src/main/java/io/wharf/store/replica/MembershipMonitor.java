@@ -82,8 +82,8 @@ final class MembershipMonitor {
             witnesses = witnessPoll.get();
         }
         // An undecided disk may be the only current one, so it must not count as silent and allow a pairing without it.
-        Set<Integer> undecidedNodes = listUndecidedNodes(answering.values());
-        removeRejectedDisks(answering);
+        Set<Integer> undecidedNodes = listUndecidedNodes(answering.values(), witnesses);
+        removeRejectedDisks(answering, witnesses);
         List<Integer> silentNodes = updateSilentNodes(Sets.union(answering.keySet(), undecidedNodes));
         replica.getDeclaredLostNodes().removeAll(answering.keySet());
         Peer self = answering.remove(nodeIndex);
@@ -107,27 +107,27 @@ final class MembershipMonitor {
         }
     }
 
-    private static Set<Integer> listUndecidedNodes(Collection<Peer> replicas) {
+    private static Set<Integer> listUndecidedNodes(Collection<Peer> replicas, WitnessView witnesses) {
         return replicas.stream()
-                .filter(member -> JoinStamps.checkDisk(member, replicas) == JoinStamps.Verdict.UNDECIDED)
+                .filter(member -> JoinStamps.checkDisk(member, replicas, witnesses) == JoinStamps.Verdict.UNDECIDED)
                 .map(Peer::node)
                 .collect(Collectors.toSet());
     }
 
     /** Removes the replicas whose records no rejoin may use, and handles the local one if it is among them. */
-    private void removeRejectedDisks(Map<Integer, Peer> answering) {
+    private void removeRejectedDisks(Map<Integer, Peer> answering, WitnessView witnesses) {
         List<Peer> replicas = List.copyOf(answering.values());
         Peer self = answering.get(nodeIndex);
         boolean hasOverride = replicas.size() == 2 ? replica.isDiskTrusted() : acceptsDataLoss.getAsBoolean();
-        answering.values().removeIf(member -> switch (JoinStamps.checkDisk(member, replicas)) {
+        answering.values().removeIf(member -> switch (JoinStamps.checkDisk(member, replicas, witnesses)) {
             case ACCEPTED -> false;
             case UNDECIDED -> !hasOverride;
             case SUPERSEDED, DIVERGED -> true;
         });
         if (self == null || answering.containsKey(nodeIndex)) {
             replica.setConflictCause(null);
-        } else if (JoinStamps.checkDisk(self, replicas) != JoinStamps.Verdict.UNDECIDED) {
-            rejectLocalDisk(self, replicas);
+        } else if (JoinStamps.checkDisk(self, replicas, witnesses) != JoinStamps.Verdict.UNDECIDED) {
+            rejectLocalDisk(self, replicas, witnesses);
         } else {
             if (replica.findRefusalCause().isEmpty()) {
                 LOG.warn(
@@ -141,8 +141,8 @@ final class MembershipMonitor {
     }
 
     /** The local replica has not caught up since its start, so it drew its stamp before any of the statuses was requested. */
-    private void rejectLocalDisk(Peer self, List<Peer> replicas) {
-        if (JoinStamps.checkDisk(self, replicas) == JoinStamps.Verdict.DIVERGED) {
+    private void rejectLocalDisk(Peer self, List<Peer> replicas, WitnessView witnesses) {
+        if (JoinStamps.checkDisk(self, replicas, witnesses) == JoinStamps.Verdict.DIVERGED) {
             replica.suspendReplica(DIVERGENCE_CAUSE);
             LOG.error("shard {} refuses node {}: {}", shard.getShard().getFirstSlot(), nodeIndex, DIVERGENCE_CAUSE);
             return;

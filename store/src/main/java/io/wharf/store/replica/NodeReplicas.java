@@ -351,6 +351,11 @@ public final class NodeReplicas {
                 && !isUnidentified
                 && Shards.findReplica(predecessor.getShard(), nodeIndex).equals(Shards.findReplica(shard, nodeIndex))) {
             replica.inheritState(predecessor, nodeIndex);
+        } else if (predecessor != null && !isUnidentified && isHandedBack(predecessor, shard)) {
+            // The target of the move may never have taken over, and then has no state to return.
+            replica.getAcceptor()
+                    .setState(predecessor.getAcceptor().getStatus().getState().toBuilder()
+                            .setAwaitsHandover(true));
         } else {
             // Records that remain from an earlier replica on this node count as those of an old disk, which may
             // have been another cluster's.
@@ -361,6 +366,15 @@ public final class NodeReplicas {
                             .setAwaitsHandover(Shards.isMoveTarget(shard, nodeIndex)));
         }
         return replica;
+    }
+
+    /** Returns whether {@code shard} reverses the handover in which {@code predecessor} was the departing replica. */
+    private boolean isHandedBack(Replica predecessor, MapShard shard) {
+        MapShard previousShard = predecessor.getShard();
+        return predecessor.isDeparting(nodeIndex)
+                && shard.hasDeparting()
+                && Shards.isMoveTarget(shard, nodeIndex)
+                && shard.getDeparting().equals(previousShard.getMembers(previousShard.getMovingPosition()));
     }
 
     /** A blob goes only after the removal of its record is durable, so that no record lacks its blob unnoticed. */

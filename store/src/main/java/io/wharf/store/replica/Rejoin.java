@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
+import io.wharf.store.proto.PairStamp;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.LogKeys;
 import io.wharf.store.protocol.Records;
@@ -12,6 +13,7 @@ import io.wharf.store.protocol.ShardClient;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ final class Rejoin {
     private Peer self;
     private List<Peer> sources;
     private long fenceEpoch;
+    private Optional<PairStamp> pairStamp = Optional.empty();
 
     /** {@code peers} are the other replicas that answer. */
     Rejoin(Replica localReplica, Peer self, List<Peer> peers, WitnessView witnesses) {
@@ -58,9 +61,10 @@ final class Rejoin {
                 sources.stream().filter(this::isCompleteSource).findFirst();
         if (completePeer.isPresent()) {
             sources = List.of(completePeer.get());
-            fenceReplicas(Fence.newBuilder()
-                    .setExcludedNode(completePeer.get().getState().getExcludedNode()));
-            witnesses.recordExclusion(listParticipants(), fenceEpoch, WitnessView::allowsExclusion);
+            excludeThirdReplica(
+                    Fence.newBuilder()
+                            .setExcludedNode(completePeer.get().getState().getExcludedNode()),
+                    WitnessView::allowsExclusion);
             if (localReplica.getQueries().hasLostValues()) {
                 RecordCopy.discardUnchosenLostValues(self, sources.getFirst());
             }
@@ -226,6 +230,21 @@ final class Rejoin {
                 && Records.excludesNode(source.getState(), self.node());
     }
 
+    /** Fences the local replica and its one source, and returns the witnesses' earlier records. The same requests store a pair stamp. */
+    @CanIgnoreReturnValue
+    private WitnessView excludeThirdReplica(Fence.Builder fence, Predicate<WitnessView> isSufficient) {
+        long epoch = witnesses.getNextEpoch(listParticipants());
+        if (JoinStamps.allowsPairStamp(self, witnesses)) {
+            fence.setStoreJoinStamp(JoinStamps.drawStamp(self, sources, epoch));
+        }
+        fenceReplicas(fence, epoch);
+        WitnessView recorded = witnesses.recordExclusion(listParticipants(), fenceEpoch, isSufficient);
+        if (fence.hasStoreJoinStamp()) {
+            pairStamp = JoinStamps.findStoredPairStamp(fence.getStoreJoinStamp(), sources.getFirst(), recorded);
+        }
+        return recorded;
+    }
+
     private void fenceReplicas(Fence.Builder fence) {
         fenceReplicas(fence, witnesses.getNextEpoch(listParticipants()));
     }
@@ -234,7 +253,11 @@ final class Rejoin {
         checkDisks();
         fenceEpoch = epoch;
         fence.setEpoch(fenceEpoch);
-        self = self.applyFence(fence.clone().setStopVoting(true));
+        Fence.Builder localFence = fence.clone().setStopVoting(true);
+        if (fence.hasStoreJoinStamp()) {
+            localFence.getStoreJoinStampBuilder().setIsOwn(true);
+        }
+        self = self.applyFence(localFence);
         sources = sources.stream().map(source -> source.applyFence(fence)).toList();
         checkDisks();
     }
@@ -277,9 +300,9 @@ final class Rejoin {
             checkPair(witnesses);
             copyWhileExcluded();
         }
-        fenceReplicas(Fence.newBuilder().setExcludedNode(thirdNode).setPairing(true));
         // The record ends the attestation of the third replica's votes, so only this second check is conclusive.
-        WitnessView recorded = witnesses.recordExclusion(listParticipants(), fenceEpoch, WitnessView::allowsPairing);
+        WitnessView recorded = excludeThirdReplica(
+                Fence.newBuilder().setExcludedNode(thirdNode).setPairing(true), WitnessView::allowsPairing);
         ShardState.Builder state = createVotingState();
         if (!isRefilled) {
             checkPair(recorded);
@@ -481,6 +504,7 @@ final class Rejoin {
                 .setVersion(DiskVersion.newBuilder().setJoinEpoch(fenceEpoch))
                 .setPairingEpoch(getMaxEpoch(ShardState::getPairingEpoch));
         sources.forEach(source -> JoinStamps.mergeStamps(state, source.getState()));
+        pairStamp.ifPresent(state::setPairStamp);
         return state;
     }
 

@@ -98,6 +98,9 @@ final class WitnessTable {
                 isInitialized |= isInherited && entry.getValue().getInitialized();
             }
         }
-        return merged.toBuilder().setInitialized(isInitialized).build();
+        return merged.toBuilder()
+                .setInitialized(isInitialized)
+                .setStoresStamps(true)
+                .build();
     }
 }

@@ -2,6 +2,7 @@ package io.wharf.store.replica;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.store.proto.JoinStamp;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.WitnessEntry;
 import io.wharf.store.proto.WitnessRecord;
@@ -46,12 +47,20 @@ final class WitnessView {
         return () -> collectReplies(shard, exchange, witnesses.size(), _ -> false, deadlineNanos);
     }
 
-    /** Returns an update with the disk versions of {@code members}. */
+    /** Returns an update with the disk versions of {@code members}, and the latest stamps that they know. */
     static WitnessRecord.Builder createUpdate(Collection<Peer> members) {
         WitnessRecord.Builder update = Witnesses.EMPTY_RECORD.toBuilder();
         members.forEach(
                 member -> update.getEntriesBuilder(member.shard().getNodes().indexOf(member.node()))
                         .setVersion(member.getState().getVersion()));
+        for (Peer member : members) {
+            member.getState().getJoinStampsMap().forEach((position, stamp) -> {
+                if (stamp.getSequenceNumber()
+                        > update.getEntries(position).getStamp().getSequenceNumber()) {
+                    update.getEntriesBuilder(position).setStamp(stamp);
+                }
+            });
+        }
         return update;
     }
 
@@ -82,6 +91,15 @@ final class WitnessView {
         return Witnesses.VERSION_ORDER.compare(
                         replica.getState().getVersion(), getEntry(replica).getVersion())
                 >= 0;
+    }
+
+    /** Returns the stamp of the replica at {@code position} from each witness that stores stamps and whose disk is not empty. */
+    List<JoinStamp> listStamps(int position) {
+        return replies.values().stream()
+                .map(Reply::getWitnessRecord)
+                .filter(witnessRecord -> witnessRecord.getStoresStamps() && witnessRecord.getInitialized())
+                .map(witnessRecord -> witnessRecord.getEntries(position).getStamp())
+                .toList();
     }
 
     /** Returns an epoch above those of {@code peers} and of the records. */

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.ClusterFormat;
 import io.wharf.store.proto.MapNode;
+import io.wharf.store.proto.MapShard;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
+import io.wharf.store.protocol.MapRegister;
+import io.wharf.store.protocol.ShardLayout;
+import io.wharf.store.protocol.Shards;
 import io.wharf.store.protocol.StoreMembership;
 import io.wharf.store.replica.RebalancePlanner;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -220,6 +225,35 @@ class CopiedDiskScenarioTest extends ScenarioFixture {
         awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp) && RebalancePlanner.isBalanced(getLayout(1)));
         assertThat(getLayout(1).findNode(3)).isPresent();
         assertOriginalSurvives(0);
+    }
+
+    /** The successor needs an answer from the departed node, and the other two need the successor to read the register. */
+    @Test
+    void spreadsChosenMapThatOnlyTheDepartedNodeHolds() {
+        startCluster(3, 4, 0);
+        finalizeFormat();
+        putKeys("original-", 10);
+        runClient(router -> new StoreMembership(router).addNode(3, "spare:3"));
+        awaitCondition(() -> getLayout(3).getShard(MapRegister.KEY).hasDeparting());
+        MapShard handover = getLayout(3).getShard(MapRegister.KEY);
+        List<ShardMap> chosenMaps = new ArrayList<>();
+        network.dropRequests(request -> request.hasAdoptMap()
+                && !Shards.isMoving(new ShardLayout(request.getAdoptMap()).getShard(MapRegister.KEY))
+                && chosenMaps.add(request.getAdoptMap()));
+        awaitCondition(() -> !chosenMaps.isEmpty());
+        int departedNode = handover.getDeparting().getNode();
+        Shards.listMemberNodes(handover).forEach(node -> nodes.get(node).crashNode());
+        nodes.get(departedNode)
+                .receiveRequest(
+                        Request.newBuilder().setAdoptMap(chosenMaps.getFirst()).build(), _ -> {});
+        awaitCondition(() -> nodes.get(departedNode).getMap().equals(chosenMaps.getFirst()));
+        network.dropRequests(_ -> false);
+
+        nodes.get(3).emptyDisk();
+        restartAllNodes();
+
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp));
+        assertKeyCount("original-", 10);
     }
 
     /** A witness that has attested nothing since the snapshot is restored with the two disks. */

@@ -128,6 +128,14 @@ class StoreSimulationTest {
         assertThat(runSeed(4_027_093, PlantedBug.NONE, true).operationCount()).isPositive();
     }
 
+    @Test
+    void passesTheSeedOfARedirectedMoveAndOneBadDisk() {
+        StoreSimulation simulation = new StoreSimulation(22_112, PlantedBug.NONE, true, true);
+        simulation.enableAutomaticPlacement();
+
+        assertThat(runSimulation(22_112, simulation).operationCount()).isPositive();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void repeatsRunOfSameSeed(boolean hasPartialDiskFaults) {
