@@ -10,19 +10,23 @@
 
 A successor that voted and then lost its disk would copy the predecessor again, and forget those votes. So the predecessor offers its votes only in memory, and every takeover consumes the offer with a conditional fence. A successor that bypassed a silent predecessor has raised the peers' epochs, which voids the offer too.
 
+A successor whose final copy took over 3 s was excluded, which voided the offer. With two or more witnesses, the voters now postpone its exclusion while it, all witnesses and the offering predecessor answer.
+
 **Rejected.**
 
 | Design | Obstacle |
 |---|---|
 | Hand the replica back | That changes the map, which may be in the stopped shard |
 | Pair through the remaining witness | The failed witness may hold the only attestation of a write |
+| Let an excluded replica pair through one witness, and require all for a rejoin from a complete peer | It prevents step 3 below, but any restart of a voter would then stop a shard that has lost a zone |
+| Postpone the exclusion of a silent successor too | Its replacement needs a complete pair |
 
-**Limit.** The shard still waits if one of the three has restarted in step 2, or if the successor took over 3 s and was excluded. That is the state of any excluded replica, and it must not serve:
+**Limit.** The shard still waits if one of the three has restarted in step 2, or if the successor was silent for 3 s and was excluded. That is the state of any excluded replica, and it must not serve:
 
 1. A and B exclude W, and are complete. A and the first witness fail.
 2. W, B and the second witness acknowledge x.
 3. They stop. B's disk is rolled back to before x, and B, A and the first witness continue, as a complete pair must. They report x as absent.
 
-**Cost.** One more request in each handover. Both nodes of the move need this release.
+**Cost.** One more request in each handover. Until a slow handover ends, each write needs an attestation. Both nodes of the move need this release.
 
 **Tests.** `ZoneLossScenarioTest`, and `StoreSimulationTest.staysLinearizableWhenZonesFailDuringHandovers`. `ZoneLossDuringMoveTest` shows the limit, and is expected to fail.

@@ -4,12 +4,15 @@ import com.google.common.collect.Sets;
 import io.wharf.common.FormatFeature;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.Fence;
+import io.wharf.store.proto.MapShard;
+import io.wharf.store.proto.ReplicaStatus;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.Proposer;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardClient;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.ShardRouter;
+import io.wharf.store.protocol.Shards;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -97,7 +100,7 @@ final class MembershipMonitor {
         } else if (peers.size() == 1) {
             Peer partner = peers.getFirst();
             int thirdNode = self.getThirdNode(partner);
-            if (shouldExclude(self, partner, thirdNode, silentNodes)) {
+            if (shouldExclude(self, partner, thirdNode, silentNodes) && !isReceivingVotes(thirdNode, self, witnesses)) {
                 excludeNode(self, partner, thirdNode, witnesses);
             }
         } else if (peers.size() == 2
@@ -213,6 +216,31 @@ final class MembershipMonitor {
                 && !Records.excludesNode(self.getState(), partner.node())
                 && (isSilent || isExcluded)
                 && !(self.getState().getComplete() && partner.getState().getComplete());
+    }
+
+    /**
+     * Returns whether {@code node} is a running successor that can still vote with its predecessor's votes. An exclusion would
+     * make it need all witnesses if a voter fails, and so stop the shard after the loss of a zone with one of them.
+     */
+    private boolean isReceivingVotes(int node, Peer self, WitnessView witnesses) {
+        MapShard version = shard.getShard();
+        if (!version.hasDeparting()
+                || !Shards.isMoveTarget(version, node)
+                || version.getWitnessCount() < 2
+                || !witnesses.allowsPairing()
+                || self.getState().hasExcludedNode()) {
+            return false;
+        }
+        ReplicaStatus predecessor = fetchStatus(version.getDeparting().getNode());
+        return predecessor.getTransfersVotes()
+                && predecessor.getState().getEpoch() >= self.getState().getEpoch()
+                && fetchStatus(node).hasState();
+    }
+
+    /** Returns the default instance if the replica does not answer. */
+    private ReplicaStatus fetchStatus(int node) {
+        return shard.callNodeWithinRound(node, shard.createRequest().setGetStatus(true))
+                .getStatus();
     }
 
     private void excludeNode(Peer self, Peer partner, int silentNode, WitnessView witnesses) {

@@ -39,6 +39,39 @@ class ZoneLossScenarioTest extends ScenarioFixture {
         assertKeyCount("during-", 40);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void servesAfterAVoterAndAWitnessFailDuringASlowCopy(int voterIndex) {
+        MapShard shard = startSlowHandover();
+        putKeys("during-", 40);
+
+        List.of(listVoters(shard).get(voterIndex), WITNESSES.getLast())
+                .forEach(node -> nodes.get(node).crashNode());
+        network.healNetwork();
+        advanceTime(Duration.ofSeconds(5));
+
+        putKeys("after-", 40);
+        assertKeyCount("before-", 40);
+        assertKeyCount("during-", 40);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"successor", "predecessor", "witness"})
+    void excludesASlowSuccessorAfterAnotherFailure(String failedRole) {
+        MapShard shard = startSlowHandover();
+
+        nodes.get(
+                        switch (failedRole) {
+                            case "successor" -> SUCCESSOR;
+                            case "predecessor" -> shard.getDeparting().getNode();
+                            default -> WITNESSES.getLast();
+                        })
+                .crashNode();
+
+        awaitCondition(() ->
+                listVoters(shard).stream().allMatch(node -> nodes.get(node).excludesNode(SUCCESSOR)));
+    }
+
     @Test
     void transfersVotesOnlyOnce() {
         MapShard shard = startHandover();
@@ -79,6 +112,14 @@ class ZoneLossScenarioTest extends ScenarioFixture {
         runClient(router -> new StoreMembership(router).addNode(SUCCESSOR, "spare:3"));
         awaitCondition(() -> findHandover().isPresent());
         return findHandover().orElseThrow();
+    }
+
+    /** The successor runs, but cannot copy from its predecessor until the network heals. */
+    private MapShard startSlowHandover() {
+        MapShard shard = startHandover();
+        network.cutLink(SUCCESSOR, shard.getDeparting().getNode(), HOUR_NANOS);
+        advanceTime(Duration.ofSeconds(8));
+        return shard;
     }
 
     private Optional<MapShard> findHandover() {
