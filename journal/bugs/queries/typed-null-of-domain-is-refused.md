@@ -4,8 +4,8 @@
 
 **Symptom.** A scalar subquery without a row yields a NULL of its column's domain, which PostgreSQL stores. Wharf gives 23502 if it is cast to that domain, or if another row of the `VALUES` list lacks the domain.
 
-**Cause.** `InsertBinder` derives one domain for all rows of a column. The cast probably tests the value again; that was not traced.
+**Cause.** `InsertBinder` derived one domain for all rows of a column, and a cast tested its operand even if that had the domain.
 
-**Fix.** None was tried.
+**Fix.** A cast to the operand's own domain tests nothing, unless the statement reads a past version. If one row of a `VALUES` list has the column's domain, `InsertBinder.convertToDomain` casts the others to it.
 
-**Test.** `UserObjectKnownIssuesTest.insertsANullThatHasTheDomainAsItsType` is expected to fail.
+**Test.** `domain_types.sql` in `DifferentialTest`.

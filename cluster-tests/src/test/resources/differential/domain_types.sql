@@ -169,3 +169,17 @@ DROP TYPE kinds.mood CASCADE;
 SELECT * FROM ratings;
 DROP SCHEMA kinds CASCADE;
 SELECT * FROM ratings;
+-- A NULL that has a NOT NULL domain as its type passes a cast to that domain, and a list beside values of other types.
+CREATE DOMAIN caption AS varchar(5) NOT NULL CHECK (VALUE <> 'bad');
+CREATE DOMAIN subcaption AS caption;
+CREATE TABLE captions (id int PRIMARY KEY, name caption);
+INSERT INTO captions VALUES (1, (SELECT name FROM captions WHERE id = 9)), (2, 'z');
+INSERT INTO captions VALUES (3, (SELECT name FROM captions WHERE id = 9)::caption);
+INSERT INTO captions VALUES (4, (SELECT name FROM captions WHERE id = 9)), (5, NULL);
+INSERT INTO captions VALUES (4, (SELECT name FROM captions WHERE id = 9)), (5, DEFAULT);
+INSERT INTO captions VALUES (4, 'a'::caption), (5, 'bad');
+INSERT INTO captions VALUES (4, 'a'::caption), (5, (SELECT name::text FROM captions WHERE id = 9));
+SELECT id, name::caption FROM captions;
+SELECT name::text::caption FROM captions;
+SELECT name::subcaption FROM captions;
+SELECT (CASE WHEN id < 0 THEN name END)::caption FROM captions;

@@ -275,8 +275,13 @@ final class ExpressionBinder {
                 return types.checkDomain(
                         coercions.coerce(bind(cast.operand()), target.type(), CastContext.ASSIGNMENT), target);
             }
-            return types.checkDomain(
-                    bindCast(new ExpressionSyntax.TypeCast(cast.operand(), target.type(), cast.offset())), target);
+            Expression value = bindCast(new ExpressionSyntax.TypeCast(cast.operand(), target.type(), cast.offset()));
+            // As in PostgreSQL, a value that has the domain is not tested again. One of a past version may precede the
+            // domain's constraints.
+            return context.getDomains().getDomainId(cast.operand()) == target.domainId()
+                            && context.getPastTables().listTables().isEmpty()
+                    ? value
+                    : types.checkDomain(value, target);
         }
 
         // In the first release, a cast to bpchar dropped trailing spaces by definition. No later definition can show

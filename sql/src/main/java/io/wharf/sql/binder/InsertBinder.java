@@ -1,6 +1,7 @@
 package io.wharf.sql.binder;
 
 import com.google.common.collect.Streams;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.Privilege;
 import io.wharf.data.SqlType;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -176,12 +178,11 @@ final class InsertBinder {
             QueryBinder.checkRowLength(context, row, indexes.size());
             rows.add(target.bindValues(indexes, row, insert.overridesIdentity(), binder));
         }
-        proposedRowTests = target.selectInsertTests(
-                indexes,
-                IntStream.range(0, indexes.size())
-                        .mapToObj(position -> context.getDomains()
-                                .findCommonId(syntaxRows.stream().map(row -> row.get(position))))
-                        .toList());
+        List<Long> domainIds = new ArrayList<>();
+        for (int position = 0; position < indexes.size(); position++) {
+            domainIds.add(convertToDomain(table.columns().get(indexes.get(position)), position, syntaxRows, rows));
+        }
+        proposedRowTests = target.selectInsertTests(indexes, domainIds);
         if (rows.size() == 1) {
             List<Expression> row = target.completeRow(indexes, rows.getFirst()::get);
             return BoundQuery.of(
@@ -191,6 +192,30 @@ final class InsertBinder {
         List<SqlType> types = indexes.stream().map(table.getColumnTypes()::get).toList();
         return completeRows(
                 insert.columnNames(), BoundQuery.of(new Plan.Values(context.createSymbols(types), rows), List.of()));
+    }
+
+    /**
+     * If one of the values at {@code position} has the domain of {@code column}, replaces each other one in {@code rows} by its cast to that
+     * domain, and returns the domain's id. Otherwise returns 0.
+     */
+    private long convertToDomain(
+            ColumnDefinition column,
+            int position,
+            List<List<ExpressionSyntax>> syntaxRows,
+            List<List<Expression>> rows) {
+        Predicate<List<ExpressionSyntax>> hasDomain =
+                row -> context.getDomains().getDomainId(row.get(position)) == column.domainId();
+        if (column.domainId() == 0 || syntaxRows.stream().noneMatch(hasDomain)) {
+            return 0;
+        }
+        for (int index = 0; index < rows.size(); index++) {
+            if (!hasDomain.test(syntaxRows.get(index))) {
+                List<Expression> row = new ArrayList<>(rows.get(index));
+                row.set(position, new UserTypes(context).checkDomain(row.get(position), column));
+                rows.set(index, row);
+            }
+        }
+        return column.domainId();
     }
 
     private BoundQuery completeRows(List<Identifier> columnNames, BoundQuery query) {
