@@ -66,11 +66,33 @@ final class FromBinder {
             context.enterNode();
             Source next = bindTable(table, source.namespace());
             source = new Source(
-                    createCrossJoin(source.plan(), next.plan()),
-                    source.namespace().concatenate(next.namespace()));
+                    appendItem(source.plan(), next.plan()), source.namespace().concatenate(next.namespace()));
         }
         tables.forEach(_ -> context.leaveNode());
         return source;
+    }
+
+    /**
+     * Joins {@code item} to the items before its comma. If it is a join with a lateral input, only that input becomes lateral. Otherwise
+     * each row of that input would carry the outer values that it reads, such as a long array, through the join.
+     */
+    private static Plan appendItem(Plan preceding, Plan item) {
+        if (item instanceof Plan.Join join
+                && (join.kind() == Plan.JoinKind.INNER || join.kind() == Plan.JoinKind.LEFT)) {
+            if (isLateral(preceding, join.left())) {
+                Plan left = appendItem(preceding, join.left());
+                return new Plan.Join(join.kind(), left, join.right(), join.condition(), isLateral(left, join.right()));
+            }
+            // The rows of a table have no order that the exchange of the inputs could change.
+            if (join.kind() == Plan.JoinKind.INNER
+                    && !join.lateral()
+                    && isLateral(preceding, join.right())
+                    && Plans.containsNode(join.left(), Plan.TableScan.class::isInstance)) {
+                return new Plan.Join(
+                        join.kind(), appendItem(preceding, join.right()), join.left(), join.condition(), false);
+            }
+        }
+        return createCrossJoin(preceding, item);
     }
 
     /** {@code preceding} holds the items to the left, which a lateral item may refer to. */
