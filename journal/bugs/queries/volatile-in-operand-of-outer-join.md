@@ -10,7 +10,10 @@ Other outer joins become lateral, and the comparison of a volatile row is then r
 
 **Fix.** If the comparison is a conjunct of a `LEFT JOIN` or `RIGHT JOIN`, `JoinLowering.filterPairs` computes the row's volatile fields as columns of the lateral input, after the earlier conjuncts and the join keys.
 
-**Still open.** Under `OR` or `CASE` the comparison is still 0A000, since a column would also be computed in a branch that is not taken. No fix of the `FULL JOIN` was attempted.
+That left 0A000 under `OR` or `CASE`, and a `FULL JOIN` computed a row or array operand for each row of one input. `MatchedPairs` now handles both, and replaces the search of an array: it numbers and stores both inputs,
+finds the matching pairs with an inner join and a filter, and adds the unmatched rows with outer joins on the numbers.
 
-**Test.** `volatile_conditions.sql` in `DifferentialTest`, and `comparesVolatileRowWithUncorrelatedSubqueryInLeftJoin` in `QueryKnownIssuesTest`. There,
-`searchesLargeSubqueryForVolatileOperandOfFullJoin` and `comparesVolatileRowInDisjunctionOfLeftJoin` are expected to fail.
+**Cost.** Such a join stores both inputs, and runs three joins. Under `OR` or `CASE`, a volatile row is 0A000 if the subquery or the join is correlated, as in `WHERE`. A `FULL JOIN` answered that before, with the wrong number of calls.
+
+**Test.** `volatile_conditions.sql` in `DifferentialTest`. In `QueryKnownIssuesTest`: `evaluatesVolatileRowOperandOfFullJoinForEachPair`, `searchesLargeSubqueryForVolatileOperandOfFullJoin`,
+`comparesVolatileRowInDisjunctionOfLeftJoin` and `comparesVolatileRowWithUncorrelatedSubqueryInLeftJoin`.

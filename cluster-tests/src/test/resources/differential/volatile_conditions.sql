@@ -120,3 +120,21 @@ INSERT INTO copies SELECT id, true FROM events ON CONFLICT (id) DO UPDATE SET is
 DELETE FROM copies WHERE nextval('calls') % (SELECT count(*) FROM kinds) = 0;
 DELETE FROM copies USING sampling WHERE nextval('calls') % 4 = 0;
 CREATE TABLE sampled AS SELECT id FROM events WHERE nextval('calls') % (SELECT count(*) FROM kinds) = 0;
+-- A volatile row or array before IN runs for each pair of an outer join.
+SELECT is_half(count(e.id + s.rate), 2000) FROM events e FULL JOIN sampling s ON e.id / 4000 + 0.5 = s.rate AND (random() < 0.5, 1) IN (SELECT true, 1);
+SELECT is_half(count(e.id + s.rate), 2000) FROM events e FULL JOIN sampling s ON e.id / 4000 + 0.5 = s.rate AND ARRAY[random() < 0.5] IN (SELECT ARRAY[true]);
+SELECT is_half(count(e.id), 2000) FROM sampling s LEFT JOIN events e ON e.id = 0 OR (random() < 0.5, s.rate) NOT IN (SELECT true, 0.5::float8);
+SELECT is_half(count(s.rate), 2000) FROM sampling s RIGHT JOIN events e ON CASE WHEN e.id > 0 THEN (random() < 0.5, s.rate) NOT IN (SELECT true, 0.5::float8) END;
+CREATE TABLE lefts AS SELECT i AS id, nullif(i % 5, 4) AS x FROM generate_series(1, 12) i;
+CREATE TABLE rights AS SELECT i % 9 + 5 AS id, nullif(i % 4, 3) AS y FROM generate_series(1, 14) i UNION ALL SELECT 6, 1;
+SELECT * FROM lefts l FULL JOIN rights r ON l.id = r.id AND (x + random(0, 0), y) IN (SELECT x, id % 3 FROM lefts);
+SELECT * FROM lefts l FULL JOIN rights r ON l.id = r.id AND (x + random(0, 0), y) NOT IN (SELECT x, id % 3 FROM lefts i WHERE i.id < least(3, l.id));
+SELECT * FROM lefts l FULL JOIN rights r ON l.id = r.id AND (y = 0 OR 10 / y + random(0, 0) IN (SELECT 10));
+SELECT * FROM lefts l LEFT JOIN rights r ON l.id = r.id AND (y = 0 OR (x + random(0, 0), y) NOT IN (SELECT x, id % 3 FROM lefts WHERE id < 4));
+SELECT * FROM lefts l RIGHT JOIN rights r ON l.id = r.id AND CASE WHEN y = 0 THEN true ELSE (10 / y + random(0, 0), 1) IN (SELECT 10, 1) END;
+SELECT id, (SELECT count(*) FROM (SELECT * FROM lefts WHERE id > o.id) l FULL JOIN rights r ON l.id = r.id AND (x + random(0, 0), 1) NOT IN (SELECT y, 1 FROM rights WHERE y > 0)) FROM lefts o;
+-- A volatile filter of a subquery guards the conditions above it.
+CREATE TABLE readings (id int PRIMARY KEY, weight int, content text);
+INSERT INTO readings VALUES (1, 5, '7'), (2, -1, 'bad'), (3, 5, '0');
+SELECT id FROM (SELECT * FROM readings WHERE weight > random()) sampled WHERE content::int > 1;
+SELECT id FROM (SELECT * FROM readings WHERE weight > random()) sampled JOIN lefts USING (id) WHERE content::int = 7;

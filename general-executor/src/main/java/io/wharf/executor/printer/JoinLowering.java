@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -37,14 +38,45 @@ final class JoinLowering {
         this.createSymbol = createSymbol;
     }
 
-    /** Moves the subqueries out of the condition of {@code join}. */
-    static Plan lowerJoin(Plan.Join join, Function<SqlType, Symbol> createSymbol) {
+    /** Moves the subqueries out of the condition of {@code join}. {@code liveSymbols} supplies the symbols whose values the query reads. */
+    static Plan lowerJoin(Plan.Join join, Supplier<Set<Symbol>> liveSymbols, Function<SqlType, Symbol> createSymbol) {
         if (!hasSubquery(join.condition())) {
             return join;
+        } else if (join.kind() == Plan.JoinKind.INNER) {
+            return lowerInnerJoin(join);
         }
-        if (join.kind() != Plan.JoinKind.INNER) {
-            return Plans.selectOutputs(new JoinLowering(join, createSymbol).lowerOuterJoin(), join.outputs());
-        }
+        JoinLowering lowering = new JoinLowering(join, createSymbol);
+        return needsMatchedPairs(join)
+                ? new MatchedPairs(liveSymbols.get(), createSymbol)
+                        .lowerJoin(
+                                join,
+                                pairs -> lowering.filterPairs(pairs, Expressions.splitConjuncts(join.condition())))
+                : Plans.selectOutputs(lowering.lowerOuterJoin(), join.outputs());
+    }
+
+    /**
+     * Returns whether the outer {@code join} compares a volatile operand with a subquery, and no lateral join can do that. A FULL JOIN
+     * cannot be lateral, and {@link #filterPairs} accepts a volatile row only in a conjunct.
+     */
+    private static boolean needsMatchedPairs(Plan.Join join) {
+        boolean isFull = join.kind() == Plan.JoinKind.FULL;
+        return !join.lateral()
+                && Expressions.splitConjuncts(join.condition()).stream()
+                        .filter(conjunct -> isFull || !isSubqueryComparison(conjunct))
+                        .anyMatch(conjunct -> Expressions.anyMatch(
+                                conjunct,
+                                part -> part instanceof Expression.SubqueryComparison comparison
+                                        && (isFull || comparison.operands().size() > 1)
+                                        && VolatileConditions.hasVolatileCall(comparison)));
+    }
+
+    private static boolean isSubqueryComparison(Expression conjunct) {
+        return conjunct instanceof Expression.Not(Expression operand)
+                ? isSubqueryComparison(operand)
+                : conjunct instanceof Expression.SubqueryComparison;
+    }
+
+    private static Plan lowerInnerJoin(Plan.Join join) {
         List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());
         Expression plainCondition = Expressions.combineConjuncts(
                 conjuncts.stream().filter(conjunct -> !hasSubquery(conjunct)).toList());
@@ -121,7 +153,7 @@ final class JoinLowering {
                 true);
     }
 
-    /** Filters the lateral {@code input}. {@link QuantifierLowering} repeats the row before NOT IN, so its volatile fields become columns. */
+    /** Filters the pairs of rows that {@code input} stands for. {@link QuantifierLowering} repeats the row before NOT IN, so its volatile fields become columns. */
     private Plan filterPairs(Plan input, List<Expression> conjuncts) {
         for (int index = 0; index < conjuncts.size(); index++) {
             List<Plan.Assignment> fields = new ArrayList<>();
@@ -159,22 +191,12 @@ final class JoinLowering {
 
     /** Replaces each subquery that reads at most one input, with the expressions that guard it, by a column of that input. Its value is needed only where all {@code guards} are TRUE. */
     private Expression extractSubqueries(Expression expression, List<Expression> guards) {
-        // A FULL JOIN cannot be lateral, so a volatile operand is compared with an array of the subquery's rows.
-        if (join.kind() == Plan.JoinKind.FULL
-                && expression instanceof Expression.SubqueryComparison(var operator, var all, var operands, Plan query)
-                && VolatileConditions.hasVolatileCall(expression)
-                && operands.size() == 1
-                && operands.getFirst().type().elementType() == null) {
-            Expression rows = new Expression.ArraySubquery(
-                    SqlType.createArray(query.getOutputTypes().getFirst()), query);
-            return extractSubqueries(new Expression.ArrayComparison(operator, all, operands.getFirst(), rows), guards);
-        }
         boolean isConditional = expression instanceof Expression.Case
                 || expression instanceof Expression.Coalesce
                 || expression instanceof Expression.And
                 || expression instanceof Expression.Or;
         // A volatile operand of IN runs for each pair of rows, which needs a lateral join.
-        boolean needsPair = join.kind() != Plan.JoinKind.FULL && VolatileConditions.hasVolatileCall(expression);
+        boolean needsPair = VolatileConditions.hasVolatileCall(expression);
         if ((Expressions.getSubquery(expression) != null && !needsPair)
                 || (isConditional
                         && hasSubquery(expression)

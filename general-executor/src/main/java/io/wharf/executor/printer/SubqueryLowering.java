@@ -1,7 +1,9 @@
 package io.wharf.executor.printer;
 
+import com.google.common.base.Suppliers;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.optimizer.rewrite.LiveSymbols;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Determinism;
@@ -17,6 +19,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Rewrites subqueries into the shapes that DuckDB decorrelates correctly. {@code journal/duckdb-allow-lists.md} lists
@@ -36,9 +39,13 @@ final class SubqueryLowering {
     static Plan rewritePlan(Plan original) {
         SymbolAllocator symbols = SymbolAllocator.startAfter(original);
         SubqueryLowering lowering = new SubqueryLowering(symbols);
+        Plan semiJoined = Plans.rewrite(original, new SemiJoinLowering(symbols)::lowerNode);
+        Supplier<Set<Symbol>> liveSymbols = Suppliers.memoize(() -> LiveSymbols.findLiveSymbols(semiJoined));
         Plan joined = Plans.rewrite(
-                Plans.rewrite(original, new SemiJoinLowering(symbols)::lowerNode),
-                node -> node instanceof Plan.Join join ? JoinLowering.lowerJoin(join, symbols::createSymbol) : node);
+                semiJoined,
+                node -> node instanceof Plan.Join join
+                        ? JoinLowering.lowerJoin(join, liveSymbols, symbols::createSymbol)
+                        : node);
         Plan plan = GuardLowering.rewritePlan(
                 new DisjunctiveJoins(symbols::createSymbol).lowerQuery(joined), symbols::createSymbol);
         Plans.forEachNode(plan, node -> {

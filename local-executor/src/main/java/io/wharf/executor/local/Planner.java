@@ -313,7 +313,9 @@ final class Planner {
             boolean isRetained = isVolatile(conjunct) || (!retained.isEmpty() && Fallibility.canFail(conjunct));
             (isRetained ? retained : pushed).add(conjunct);
         }
-        pushed.addAll(conditions);
+        boolean hasVolatileGuard = !retained.isEmpty();
+        conditions.forEach(
+                condition -> (hasVolatileGuard && Fallibility.canFail(condition) ? retained : pushed).add(condition));
         return appendFilters(compilePlan(filter.input(), pushed), retained);
     }
 
