@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -181,6 +182,20 @@ class PointWriteTest extends EngineTestBase {
             }
         });
         assertThat(readAccounts()).containsExactly("1|340", "2|200", "3|120");
+    }
+
+    @Test
+    void batchRepeatsAKeyOfAWideTableThatItsBlockHasWritten() {
+        local.execute(LongStream.range(0, 40)
+                .mapToObj(index -> "extra_" + index + " int")
+                .collect(Collectors.joining(", ", "CREATE TABLE wide (id bigint PRIMARY KEY, total int, ", ")")));
+        local.execute("INSERT INTO wide SELECT id, 0 FROM generate_series(1, 3) id");
+        PreparedStatement update = local.prepare("UPDATE wide SET total = total + 1 WHERE id = $1");
+        local.execute("BEGIN");
+        local.execute(update, 1L);
+        local.executeBatch(update, List.of(List.of(2L), List.of(2L), List.of(1L), List.of(2L)));
+        local.execute("COMMIT");
+        assertThat(local.query("SELECT total FROM wide ORDER BY id")).containsExactly("2", "3", "0");
     }
 
     @Test

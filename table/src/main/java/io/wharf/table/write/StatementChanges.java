@@ -109,7 +109,10 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
             TableSegment current = Objects.requireNonNullElse(
                     getView(after).getTree().findSegment(previous.getFirstRowId()),
                     Objects.requireNonNullElse(staged.movedChunk(), previous));
-            int[] positions = current.getMask().subtractMask(previous.getMask());
+            // A batch can append a row to the segment and delete it again.
+            int[] positions = Arrays.stream(current.getMask().subtractMask(previous.getMask()))
+                    .filter(position -> position < previous.getRowCount())
+                    .toArray();
             if (positions.length > 0) {
                 RowBatch keys = RowReader.readPositions(
                         previous.asSegment().data(), getView(before).getKeyColumns(), positions);
