@@ -394,6 +394,28 @@ COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_RO
     }
 
     @Test
+    void loadOfAPartitionChecksTheOwnersOfItsDefaultTables() throws SQLException {
+        putFile("yearly/a.csv", "1\nx\n");
+        String copy = "COPY yearly.part FROM 's3://wharf/files/yearly/' (FORMAT csv, %s)";
+        executeSql(connection, """
+                CREATE ROLE schema_user; CREATE SCHEMA yearly; GRANT ALL ON SCHEMA yearly TO schema_user;
+                CREATE TABLE yearly.parent (id int) PARTITION BY LIST (id); CREATE TABLE yearly.part PARTITION OF yearly.parent FOR VALUES IN (1);
+                SET ROLE schema_user;
+                CREATE TABLE yearly.part_rejected_rows (url text, line_number bigint, column_name text, sqlstate text, message text, row_text text, loaded_at timestamptz);
+                CREATE TABLE yearly.part_loaded_files (url text PRIMARY KEY, etag text, size_bytes bigint, table_name text, row_count bigint, loaded_at timestamptz);
+                RESET ROLE""");
+        assertError(copy.formatted("ON_ERROR ignore"), "42501", "belongs to role \"schema_user\"");
+        assertError(copy.formatted("LOADED_FILES"), "42501", "belongs to role \"schema_user\"");
+
+        executeSql(connection, "DROP TABLE yearly.part_rejected_rows, yearly.part_loaded_files");
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            executeSql(connection, copy.formatted("ON_ERROR ignore, LOADED_FILES"));
+        }
+        assertThat(queryLong(connection, "SELECT count(*) FROM yearly.part_rejected_rows, yearly.part"))
+                .isEqualTo(1);
+    }
+
+    @Test
     void exportReplacesNothingAndLeavesNothingAfterAFailure() throws SQLException {
         assertError(
                 "COPY (SELECT 'infinity'::date AS day) TO 's3://wharf/files/export/'",

@@ -154,7 +154,7 @@ final class BucketCopy {
         if (nameParts.isEmpty()) {
             return null;
         }
-        TableDefinition target = copy.insert().table();
+        TableDefinition target = copy.namedTable();
         boolean hasDefaultName = nameParts.equals(List.of(target.schemaName(), target.name() + "_" + optionName));
         String url = Objects.requireNonNull(copy.bucket()).url();
         return new AuxiliaryTable(

@@ -160,6 +160,7 @@ final class CopyBinder {
         }
         Plan input = new Plan.InputRelation(Command.CopyFrom.INPUT_NAME, List.copyOf(symbols));
         return new Command.CopyFrom(
+                table,
                 columns,
                 copyOptions,
                 InsertBinder.createInsert(context, target, columnNames, new BoundQuery(input, names, values)),

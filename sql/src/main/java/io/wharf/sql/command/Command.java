@@ -59,8 +59,11 @@ public sealed interface Command
     /**
      * COPY FROM STDIN, or from {@code bucket}. {@code insert} reads the input relation {@link #INPUT_NAME}, which has the decoded {@code columns},
      * and then a Boolean for each of {@code defaultIndexes} that is true where the file lacks that column.
+     *
+     * @param namedTable the table that the statement names. For a partition, {@code insert} has the partitioned table
      */
     record CopyFrom(
+            TableDefinition namedTable,
             List<ResultColumn> columns,
             CopyOptions options,
             Write insert,
