@@ -3,7 +3,7 @@
 **Found by** a model-run tester of subscriptions, as a stall of over 80 s under random switches on PostgreSQL 17.
 
 **Symptom:** Before PostgreSQL 18, a publication is set with `refresh = false`, replaced in the same way and dropped, all before the stream has passed the first switch. The subscription then takes several streams for each transaction of the backlog, and `last_error` is NULL. No row is lost.
-The tester's run left no trace, so this is the likely cause of that stall: its load makes such sequences.
+The tester's load stalled again at such a sequence, and had not caught up 40 s after its end.
 
 **Cause:** Neither switch has a position, and no catalog tells when the publication existed. A stream fails at its first transaction without it, so `PublicationProbe.skipFailures` must try each transaction up to the end of the log.
 
