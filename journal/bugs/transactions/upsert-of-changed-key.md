@@ -9,8 +9,9 @@
 **Fix.** If `SET` may change the arbiter's key, `VacatedKeys` computes the new key first. A window finds the first source row that moves each target row, and the later ones lose their conflict. This needs no rounds,
 because a source row that meets a moved or inserted row is 21000 in PostgreSQL too.
 
-**Limit.** A key that changes only through a generated column is not recognized, and still gets 21000.
+**Second fix.** The test of a change compared single columns. It missed a generated key, and an expression with one old and one proposed input, such as `a + b` after `SET a = excluded.a`.
+A key now counts as unchanged only if all of its inputs are old, or all are proposed, and the comparison computes the generated columns.
 
 **Cost.** Such an upsert of several rows is neither a point write nor a key join. It evaluates the new key and `WHERE` for the later rows too.
 
-**Test.** The differential script `row_order.sql`. `QueryKnownIssuesTest` shows the limit.
+**Test.** The differential script `row_order.sql`.

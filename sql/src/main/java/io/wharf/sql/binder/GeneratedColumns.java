@@ -77,6 +77,23 @@ record GeneratedColumns(BindContext context, TableDefinition table) {
                 .toList();
     }
 
+    /** Returns the indexes of the columns that determine the value at {@code columnIndex}: the inputs of a generated column, or else itself. */
+    List<Integer> listInputIndexes(int columnIndex) {
+        ColumnDefinition column = table.columns().get(columnIndex);
+        if (column.generation() == null) {
+            return List.of(columnIndex);
+        }
+        List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
+        return Expressions.getReferencedSymbols(bindStoredExpression(column, Field.referenceSymbols(symbols))).stream()
+                .map(symbols::indexOf)
+                .toList();
+    }
+
+    /** Returns the value of the generated {@code column} for {@code row}. */
+    Expression computeValue(ColumnDefinition column, List<Expression> row) {
+        return context.recordDefinition(bindStoredExpression(column, row));
+    }
+
     /** Returns {@code rows}, which have the table's columns, with the generated values computed where their {@code conditions} hold. */
     BoundQuery computeValues(BoundQuery rows, Function<ColumnDefinition, Expression> conditions) {
         if (listColumns().stream().map(conditions).allMatch(Expressions.FALSE::equals)) {
@@ -90,9 +107,7 @@ record GeneratedColumns(BindContext context, TableDefinition table) {
             row.set(
                     index,
                     WriteTarget.selectValue(
-                            List.of(new Expression.When(
-                                    conditions.apply(column),
-                                    context.recordDefinition(bindStoredExpression(column, sourceRow)))),
+                            List.of(new Expression.When(conditions.apply(column), computeValue(column, sourceRow))),
                             row.get(index)));
         }
         return new BoundQuery(projection.build(), rows.names(), row);

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -13,6 +14,7 @@ import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Finds the proposed rows of an upsert whose conflicting row has got another key from an earlier one. They are inserted, although all
@@ -36,9 +38,13 @@ record VacatedKeys(BindContext context, TableDefinition table, IndexDefinition a
 
     /** Returns whether {@code updatedRow} may have another key in the arbiter than {@code oldRow} and {@code proposedRow}. */
     boolean mayChangeKey(List<Expression> oldRow, List<Expression> proposedRow, List<Expression> updatedRow) {
-        return listColumnIndexes().stream()
-                .anyMatch(index -> !updatedRow.get(index).equals(oldRow.get(index))
-                        && !updatedRow.get(index).equals(proposedRow.get(index)));
+        return listInputsByExpression().stream()
+                .anyMatch(indexes -> !hasSameValues(updatedRow, oldRow, indexes)
+                        && !hasSameValues(updatedRow, proposedRow, indexes));
+    }
+
+    private static boolean hasSameValues(List<Expression> row, List<Expression> otherRow, List<Integer> indexes) {
+        return indexes.stream().allMatch(index -> row.get(index).equals(otherRow.get(index)));
     }
 
     /** Returns {@code joined} without the conflicts for vacated keys. Its rows must have the order of the source among equal keys. */
@@ -54,7 +60,10 @@ record VacatedKeys(BindContext context, TableDefinition table, IndexDefinition a
         // The new key may be volatile, so the stored row gets the values that are compared.
         Projection updated = Projection.extendInput(context, decided.build());
         List<Expression> updatedRow = new ArrayList<>(joined.updatedRow);
-        for (int index : listColumnIndexes()) {
+        for (int index : listInputsByExpression().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .toList()) {
             updatedRow.set(
                     index,
                     new Expression.Column(updated.add(InsertBinder.guardValue(updatesRow, updatedRow.get(index)))));
@@ -63,7 +72,8 @@ record VacatedKeys(BindContext context, TableDefinition table, IndexDefinition a
         Symbol vacatingNumber = compared.add(Expressions.guardValue(
                 WriteTarget.selectValue(
                         List.of(new Expression.When(
-                                testSameKey(joined.oldRow, updatedRow), Coercions.createNull(SqlType.BIGINT))),
+                                testSameKey(joined.oldRow, addGeneratedKeys(updatedRow)),
+                                Coercions.createNull(SqlType.BIGINT))),
                         new Expression.Column(rowNumber)),
                 updatesRow));
         Symbol firstVacatingNumber = context.createSymbol(SqlType.BIGINT);
@@ -105,12 +115,28 @@ record VacatedKeys(BindContext context, TableDefinition table, IndexDefinition a
         return Expressions.combineConjuncts(conjuncts);
     }
 
-    /** Returns the indexes in the table of the columns that decide the arbiter's entry of a row. */
-    private List<Integer> listColumnIndexes() {
-        return arbiter.columnIds().stream()
-                .filter(id ->
-                        arbiter.hasExpressions() || arbiter.keys().stream().anyMatch(key -> key.columnId() == id))
-                .map(id -> table.columns().indexOf(table.getColumnById(id)))
+    /** Returns {@code row} with the values of the arbiter's generated columns, which {@link WriteTarget} computes only later. */
+    private List<Expression> addGeneratedKeys(List<Expression> row) {
+        GeneratedColumns generated = new GeneratedColumns(context, table);
+        List<Expression> completed = new ArrayList<>(row);
+        for (ColumnDefinition column : generated.listColumns()) {
+            if (arbiter.columnIds().contains(column.id())) {
+                completed.set(table.columns().indexOf(column), generated.computeValue(column, row));
+            }
+        }
+        return completed;
+    }
+
+    /** Returns, for each key of the arbiter and each conjunct of its predicate, the indexes of the assignable columns that determine its value. */
+    private List<List<Integer>> listInputsByExpression() {
+        List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
+        BoundIndex bound = BoundIndex.bindIndex(context, table, arbiter, Field.referenceSymbols(symbols));
+        GeneratedColumns generated = new GeneratedColumns(context, table);
+        // Both conflicting rows satisfy each conjunct of the predicate.
+        return Stream.concat(bound.keys().stream(), Expressions.splitConjuncts(bound.predicate()).stream())
+                .map(expression -> Expressions.getReferencedSymbols(expression).stream()
+                        .flatMap(symbol -> generated.listInputIndexes(symbols.indexOf(symbol)).stream())
+                        .toList())
                 .toList();
     }
 
