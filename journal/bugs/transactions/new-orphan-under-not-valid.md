@@ -15,8 +15,12 @@ are part of the workspace, so savepoints and reruns restore them. This also exem
 A model-run tester of this fix found that any kept orphan made each catch-up run the statement again whole, so that a bulk `UPDATE` got 40001 beside updates of other rows. A recomputation now keeps the counts
 if no row that differs is an orphan. Its tests showed that the check after a catch-up still matched by key, and accepted a new orphan if a concurrent commit had removed an old one. It now tests the counts too.
 
-**Limit.** Uncommitted rows have no stable ids. In a table without a primary key, if one statement updates an old and a new orphan with one key and a later one removes only the new one, the commit is refused.
+Uncommitted rows have no stable ids, so `KeptOrphans` followed them by their values. If one statement updated an old and a new orphan with one key, it could not tell which was which, and refused the commit after the new one was removed.
+A model-run developer found that it also accepted the new one, if that statement gave the old one the other's values or primary key, as `SET id = id + 1` can. `AssignedKeys` now pairs the two versions of each updated orphan.
+Adding or dropping a column also changed the values by which a row was known, so that its removal was missed. The rows are now hashed again after such DDL, and any that has the key then counts as possibly old.
 
-**Cost.** In a transaction, a write that replaces rows under a deferrable `NOT VALID` key searches their parents once more, and a catch-up whose changed rows include an orphan runs it again whole. An `UPDATE`, `MERGE` or upsert of such a table reads the old keys, and is not distributed.
+**Difference.** PostgreSQL checks a row again if its transaction has already written it, and so refuses the second update of an old orphan. Wharf accepts it, as both do in separate transactions. No new orphan results.
+
+**Cost.** In a transaction, a write that replaces rows under a deferrable `NOT VALID` key searches their parents twice more, and a catch-up whose changed rows include an orphan runs it again whole. An `UPDATE`, `MERGE` or upsert of such a table reads the old keys, and is not distributed.
 
 **Test.** `ConstraintConflictTest.notValidKeyAcceptsOnlyTheOldOrphans` and `deferredNotValidKeyAcceptsOnlyTheOldOrphans`, and its `catchUpBesideAnOldOrphan` tests.

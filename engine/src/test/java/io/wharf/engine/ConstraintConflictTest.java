@@ -85,6 +85,16 @@ class ConstraintConflictTest extends EngineTestBase {
             false # SET CONSTRAINTS ALL IMMEDIATE; DELETE FROM stops; SET CONSTRAINTS ALL DEFERRED; INSERT INTO stops VALUES (3, 99)
             false # SAVEPOINT s; UPDATE stops SET note = 1; ROLLBACK TO s; DELETE FROM stops; INSERT INTO stops VALUES (3, 99)
             false # SELECT FROM stops FOR UPDATE; DELETE FROM stops; INSERT INTO stops VALUES (3, 99)
+            false # INSERT INTO stops VALUES (0, 99); UPDATE stops SET id = id - 1 WHERE id < 2; DELETE FROM stops WHERE id = 0
+            false # INSERT INTO stops VALUES (3, 99); UPDATE stops SET id = -id; DELETE FROM stops WHERE id = -1
+            false # UPDATE stops SET note = 1; INSERT INTO stops VALUES (3, 99, 1); UPDATE stops SET id = 4 - id; DELETE FROM stops WHERE id = 3
+            true # INSERT INTO stops VALUES (0, 99); UPDATE stops SET id = id - 1 WHERE id < 2; DELETE FROM stops WHERE id = -1
+            true # INSERT INTO stops VALUES (3, 99); UPDATE stops SET id = -id; DELETE FROM stops WHERE id = -3
+            true # INSERT INTO stops VALUES (3, 99); UPDATE stops SET note = 1; UPDATE stops SET note = 2; UPDATE stops SET account_id = 1 WHERE id = 3
+            true # UPDATE stops SET note = 1; INSERT INTO stops VALUES (3, 99, 1); UPDATE stops SET id = 4 - id; DELETE FROM stops WHERE id = 1
+            false # UPDATE stops SET note = 1; ALTER TABLE stops ADD code int; DELETE FROM stops WHERE id = 1; INSERT INTO stops VALUES (3, 99)
+            true # UPDATE stops SET note = 1; ALTER TABLE stops DROP note; INSERT INTO stops VALUES (3, 99); DELETE FROM stops WHERE id = 3
+            true # INSERT INTO stops VALUES (3, 99); MERGE INTO stops USING (SELECT) s ON id <> 2 WHEN MATCHED AND id = 3 THEN DELETE WHEN MATCHED THEN UPDATE SET id = 3
             true # SELECT FROM stops s JOIN generate_series(1, 2) n ON s.id = n FOR UPDATE OF s; INSERT INTO stops VALUES (3, 1)
             true # DROP TABLE stops; CREATE TABLE stops AS SELECT 98 AS id; ALTER TABLE stops ADD FOREIGN KEY (id) REFERENCES accounts INITIALLY DEFERRED NOT VALID; INSERT INTO stops VALUES (1)
             true # UPDATE stops SET id = id + 10; UPDATE stops SET note = 1

@@ -323,7 +323,9 @@ public final class WriteStatement {
 
     /** Ends the step from {@code before} to {@code after}, and returns {@code after} with what a deferred check needs to know of it. */
     private Workspace recordKeptOrphans(Workspace before, Workspace after) {
-        Workspace result = sharesTransaction ? after.recordKeptOrphans(before, assignedKeys::getKeys) : after;
+        Workspace result = sharesTransaction
+                ? after.recordKeptOrphans(before, assignedKeys::getKeys, assignedKeys::getUpdates)
+                : after;
         assignedKeys = new AssignedKeys();
         return result;
     }

@@ -480,15 +480,22 @@ public final class Workspace {
                 staged.withStepKeys(staged.stepKeys().withKeptOrphans(reference.key(), orphans)));
     }
 
-    /** Updates the {@link KeptOrphans} for the step from {@code before}, which has given {@code assignedKeys} to new or updated rows. */
-    public Workspace recordKeptOrphans(Workspace before, Function<TableReference, List<RowBatch>> assignedKeys) {
+    /** Updates the {@link KeptOrphans} for the step from {@code before}, which has given {@code assignedKeys} to new or updated rows, and has made {@code updates}. */
+    public Workspace recordKeptOrphans(
+            Workspace before,
+            Function<TableReference, List<RowBatch>> assignedKeys,
+            Function<TableReference, List<KeptOrphans.RowUpdate>> updates) {
         Workspace result = this;
         for (TableReference reference : listChangedReferences(before)) {
             long childId = reference.child().id();
             if (KeptOrphans.appliesTo(reference) && changesTable(childId)) {
                 ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(view, reference);
                 KeptOrphans orphans = before.getKeptOrphans(reference)
-                        .applyStep(current.findEarlierSnapshot(before.view), current, assignedKeys.apply(reference));
+                        .applyStep(
+                                current.findEarlierSnapshot(before.view),
+                                current,
+                                assignedKeys.apply(reference),
+                                updates.apply(reference));
                 result = result.withKeptOrphans(reference, orphans);
             }
         }
