@@ -14,6 +14,9 @@ since `pg_dump` locks exactly the tables that it selects before it reads their d
 **Cost.** The text of a copy's default depends on `LOCK TABLE`. `pg_dump` reads the grants before it locks, so in a dump of two copies without their source, the shared sequence lacks `USAGE` for the second one's inserters.
 A restored copy has an ordinary default, and as in PostgreSQL, a dump of only that table lacks its sequence.
 
-**Open.** Identity columns are still separated. PostgreSQL gives each its own sequence, so the copy would have to appear as a column with a default, which loses `GENERATED ALWAYS`. That was not implemented.
+**Open.** Identity columns are still separated. PostgreSQL 18 refuses each way to give two of them one sequence: the same `SEQUENCE NAME`, a default on an identity column, and `OWNED BY`. So no dump that it accepts can keep both the sharing and the definitions.
+
+**Failed attempt.** The catalog showed a clone's identity as a default on the source's sequence. The restored tables generated distinct values on both servers. But the restored clone accepted explicit values despite `GENERATED ALWAYS`,
+and each client saw `is_identity = 'NO'` for a column that refuses them. That affects each such clone, so it was reverted. The locks cannot limit it to dumps, since `pg_dump` classifies the sequences before it locks.
 
 **Test.** `DumpTest.copiesOfASerialColumnStillShareItsValues` and `dumpOfSomeCopiesOfASerialColumnHasTheirGenerator`, and `cloneOfAnIdentityColumnStillSharesItsValues` for the open case.

@@ -13,4 +13,4 @@ whether the column is on a nullable side. `Aggregation.rewriteOverGroups` refuse
 **Fix.** A grouped call is refused only if it, or a computed part of an argument, is a key; `FormatGateTest` shows that. A column of a domain is refused only if `NullExtendedSymbols` finds that it may derive from a nullable input, a subquery or a recursive table.
 Such a column is still refused if a condition or `coalesce` removes its NULLs.
 
-**Test.** `FormatGateTest.refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks`, and `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization`.
+**Test.** `FormatGateTest.refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks`, and `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization`. Its `acceptsAFilteredDomainOfAnOuterJoinBeforeFinalization` is expected to fail.

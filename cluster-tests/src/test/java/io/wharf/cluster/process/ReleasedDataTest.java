@@ -219,6 +219,19 @@ class ReleasedDataTest {
         }
     }
 
+    @Test
+    @KnownIssue(failurePattern = "needs cluster format version 6")
+    void acceptsAFilteredDomainOfAnOuterJoinBeforeFinalization(@TempDir Path directory) throws Exception {
+        unpackFixture("e86d9ad0", Files.createDirectory(directory.resolve("cluster")));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.executeSql(NODE_ID, """
+                    CREATE DOMAIN pallet_count AS int NOT NULL; CREATE TABLE loads AS SELECT 1 AS id, 5::pallet_count AS pallets;
+                    CREATE TABLE matched AS SELECT pallets FROM generate_series(1, 2) id LEFT JOIN loads USING (id) WHERE pallets > 0""");
+
+            assertThat(cluster.queryLong(NODE_ID, "TABLE matched")).isEqualTo(5);
+        }
+    }
+
     static void unpackFixture(String commitId, Path outputDirectory) {
         Path archive = FIXTURE_DIRECTORY.resolve(commitId + ".tar.gz");
         Programs.runProgram(List.of("tar", "-xzf", archive.toString(), "-C", outputDirectory.toString()), Map.of(), "")
