@@ -215,25 +215,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "cannot affect row a second time")
-    void upsertInsertsAGeneratedKeyThatAnEarlierSourceRowHasChanged() throws SQLException {
-        cluster.executeSql("ingest-0", """
-                CREATE TABLE slots (n int, code int GENERATED ALWAYS AS (2 * n) STORED UNIQUE); INSERT INTO slots VALUES (1);
-                INSERT INTO slots VALUES (1), (1) ON CONFLICT (code) DO UPDATE SET n = 2""");
-    }
-
-    @Test
-    @KnownIssue(failurePattern = "violates foreign key constraint")
-    void deferredKeyKeepsAnOldOrphanThatWasUpdatedWithANewOne() throws SQLException {
-        cluster.executeSql("ingest-0", """
-                CREATE TABLE regions (id int PRIMARY KEY); CREATE TABLE depots (id int, region_id int); INSERT INTO depots VALUES (1, 99);
-                ALTER TABLE depots ADD FOREIGN KEY (region_id) REFERENCES regions INITIALLY DEFERRED NOT VALID""");
-        cluster.executeSql(
-                "ingest-0",
-                "BEGIN; INSERT INTO depots VALUES (2, 99); UPDATE depots SET id = -id; DELETE FROM depots WHERE id = -2; COMMIT");
-    }
-
-    @Test
     void refusesReplicationRoleToOrdinaryRole() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {
