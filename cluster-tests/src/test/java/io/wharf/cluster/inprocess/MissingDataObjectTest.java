@@ -34,6 +34,7 @@ class MissingDataObjectTest extends InProcessCluster {
         Map<Long, Long> expectedCounters = new HashMap<>();
         LongStream.range(0, ROW_COUNT * 3 / 2).forEach(id -> expectedCounters.put(id, id < ROW_COUNT / 2 ? 1L : 2L));
         trimLog(owner, counters, version);
+        waitUntil(() -> openLog(counters).readRoot().checkpointVersion() == counters.readVersion());
         owner.store.injectAlways(FaultyStore.Operation.WRITE, "/checkpoints/", FaultyStore.LOSE_REQUEST);
         Map<String, ByteString> missingObjects = new HashMap<>();
         for (String key : listKeys("")) {

@@ -33,9 +33,9 @@ final class MembershipMonitor {
     private static final int PAIRING_TIMEOUT_DIVISOR = 6;
 
     private static final String CONFLICT_CAUSE =
-            "its peers do not know its last start, so it may hold the only current data; if two disks are empty or old,"
-                    + " start one of those with --accept-data-loss; replace a directory only if it has been used in a copy"
-                    + " of this cluster";
+            "its peers do not know its last start, so it may hold the only current data; start all storage nodes and"
+                    + " witnesses; if two disks are empty or old, start one of those with --accept-data-loss; replace a"
+                    + " directory only if it has been used in a copy of this cluster";
     private static final String DIVERGENCE_CAUSE =
             "its directory has been used in a copy of this cluster, or both peers were started on old directories; keep"
                     + " it if it may hold the only current data, and start the node with its own or an empty one only"
