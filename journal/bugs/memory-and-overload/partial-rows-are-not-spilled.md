@@ -12,6 +12,8 @@ updated row. The columns that queries resolve count as rows that were read back.
 
 This does not concern followers, so it does not explain why `bench mixed --profile wide` once filled a dashboards node's heap of 2.5 GB. One run with 500,000 rows on 4 cores reached a quarter of the
 ingest rate and did not reproduce that: the largest sample of the live heap was 971 MiB, of which the pool knew about 660.
+Three later runs had 200,000 rows, 0.3x and a dashboards heap of 640 MB, on 4 contended cores. No node ran out of heap, and the largest sample of the live heap was 376 MB, over half of it byte arrays.
+In the two that finished, dashboards stalled for 47 and 75 s from about the 30th second, and ingest from the start. Those runs do not separate a lack of cores from allocation stalls, so the cause is still unknown, and it has no test.
 
 **Cost.** Reads of spilled partial rows decode them again after each major garbage collection, until the rows are flushed.
 
