@@ -1,16 +1,22 @@
 package io.wharf.store.s3;
 
 import com.google.common.base.Stopwatch;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
+import java.util.Optional;
 import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.client.config.ClientOverrideConfiguration;
 import software.amazon.awssdk.core.exception.NonRetryableException;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 
 /** How the SDK repeats throttled and failed requests. No attempt starts later than {@code timeout} after the first. */
 record RetryPolicy(int maxAttemptCount, Duration firstDelay, Duration maxDelay, Duration timeout) {
@@ -36,11 +42,32 @@ record RetryPolicy(int maxAttemptCount, Duration firstDelay, Duration maxDelay, 
                             throttlingListener.run();
                             return backoff.computeDelay(attempt);
                         })
-                        // The SDK reports a connection that closes within an XML body as a parse error.
+                        // A body without a declared length just ends when its connection closes.
                         .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
                         .build())
                 .addExecutionInterceptor(new TimeoutInterceptor(timeout))
+                .addExecutionInterceptor(new XmlBodyReader())
                 .build();
+    }
+
+    /** Reads an XML body before its parser does, which reports some lost connections with an exception that is not retried. */
+    private static final class XmlBodyReader implements ExecutionInterceptor {
+        @Override
+        public Optional<InputStream> modifyHttpResponseContent(
+                Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+            // The status of an error response is final even without its body.
+            if (context.request() instanceof GetObjectRequest
+                    || !context.httpResponse().isSuccessful()) {
+                return context.responseBody();
+            }
+            return context.responseBody().map(body -> {
+                try (body) {
+                    return new ByteArrayInputStream(body.readAllBytes());
+                } catch (IOException exception) {
+                    throw RetryableException.create("cannot read the response's body", exception);
+                }
+            });
+        }
     }
 
     private record TimeoutInterceptor(Duration timeout) implements ExecutionInterceptor {

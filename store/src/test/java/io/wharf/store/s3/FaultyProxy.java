@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 final class FaultyProxy implements AutoCloseable {
     enum Action {
         DISCONNECT,
+        /** Forwards the response's headers, and ignores {@code responseBytes}. */
+        DISCONNECT_BEFORE_BODY,
         STALL,
         /** Stops reading the request, and keeps the connection open even after the server has closed it. */
         STALL_REQUEST
@@ -86,6 +88,12 @@ final class FaultyProxy implements AutoCloseable {
         try (client) {
             byte[] buffer = new byte[1 << 16];
             for (int length; (length = server.getInputStream().read(buffer)) >= 0; ) {
+                if (fault.action() == Action.DISCONNECT_BEFORE_BODY && remainingBytes.get() == fault.responseBytes()) {
+                    int headerLength =
+                            new String(buffer, 0, length, StandardCharsets.ISO_8859_1).indexOf("\r\n\r\n") + 4;
+                    client.getOutputStream().write(buffer, 0, headerLength);
+                    return;
+                }
                 int forwardedLength = Math.clamp(remainingBytes.getAndAdd(-length), 0, length);
                 client.getOutputStream().write(buffer, 0, forwardedLength);
                 if (forwardedLength < length && fault.action() == Action.DISCONNECT) {

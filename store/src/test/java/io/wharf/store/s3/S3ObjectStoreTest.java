@@ -267,13 +267,19 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"GET \\S*list-type", "POST \\S*uploads"})
-    void repeatsRequestWhoseXmlResponseIsTruncated(String requestPattern, @TempDir Path directory) throws IOException {
+    @CsvSource({
+        "GET \\S*list-type, DISCONNECT",
+        "POST \\S*uploads, DISCONNECT",
+        "GET \\S*list-type, DISCONNECT_BEFORE_BODY",
+        "POST \\S*uploads, DISCONNECT_BEFORE_BODY",
+        "POST \\S*uploadId, DISCONNECT_BEFORE_BODY"
+    })
+    void repeatsRequestWhoseXmlResponseIsTruncated(String requestPattern, Action action, @TempDir Path directory)
+            throws IOException {
         Path sourceFile = Files.write(directory.resolve("source"), new byte[(int) FileUploader.MIN_PART_BYTES + 1]);
         // The key makes the body longer than the headers, so that the response ends within it.
         String key = "xml" + "/a-directory-name".repeat(50);
-        try (FaultyProxy proxy =
-                        new FaultyProxy(config.endpoint(), new Fault(requestPattern, 1, 1000, Action.DISCONNECT));
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault(requestPattern, 1, 1000, action));
                 S3ObjectStore proxiedStore = createProxiedStore(proxy)) {
             proxiedStore.putFile(key, sourceFile);
             assertThat(proxiedStore.listAllObjects("xml/")).hasSize(1);
