@@ -251,8 +251,10 @@ class ConsoleTest {
         }
         cluster.runWharf("cluster", "remove-node", "etl-1");
         awaitText("All nodes serve.");
+        cluster.runWharf("cluster", "restart", "etl-0");
         cluster.startDraining("etl-0");
         awaitText("etl-0 was stopped. Group etl has no other running node", "start-node etl-0");
+        assertThat(readPage(adminLogin)).doesNotContain("etl-0_substitute");
         await().atMost(TIMEOUT)
                 .until(() ->
                         cluster.readNodeStatus("etl-0").get("state").asText().equals("down"));

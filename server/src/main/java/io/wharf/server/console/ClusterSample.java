@@ -7,6 +7,7 @@ import io.wharf.catalog.NodeRemovals;
 import io.wharf.catalog.SplitStore;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
+import io.wharf.server.local.LocalNode;
 import io.wharf.server.node.NodeState;
 import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ReplicatedObjectStore;
@@ -77,14 +78,14 @@ record ClusterSample(
         }
     }
 
-    /** The topology keeps the last node of a group. It counts as stopped while storage is unavailable. */
+    /** The topology keeps the last node of a group, and the substitutes of restarts. They count as stopped while storage is unavailable. */
     private static Set<String> listRemovedNodeIds(CommitService commits, Topology topology) {
         NodeRemovals removals = new NodeRemovals(commits.getEnvironment().store());
         try {
             return topology.nodes().values().stream()
                     .filter(node -> node.state() == NodeRecord.State.STOPPED
-                            && !topology.hasGroupPeer(node)
-                            && removals.isRemoved(node))
+                            && (node.getNodeId().endsWith(LocalNode.SUBSTITUTE_SUFFIX)
+                                    || (!topology.hasGroupPeer(node) && removals.isRemoved(node))))
                     .map(NodeRecord::getNodeId)
                     .collect(Collectors.toSet());
         } catch (StoreUnavailableException _) {

@@ -16,7 +16,7 @@ public record LocalNode(
     static final String STORAGE_ROLE = "storage";
     static final String WITNESS_ROLE = "witness";
     static final String COMPUTE_ROLE = "compute";
-    static final String SUBSTITUTE_SUFFIX = "_substitute";
+    public static final String SUBSTITUTE_SUFFIX = "_substitute";
     static final String LOOPBACK_HOST = "127.0.0.1";
 
     @JsonIgnore
