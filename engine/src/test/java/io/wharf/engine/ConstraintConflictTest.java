@@ -2,11 +2,16 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Conflicts of writes in WITH, of caught errors and of dropped sequences, and constraints that old rows may violate. */
@@ -54,6 +59,45 @@ class ConstraintConflictTest extends EngineTestBase {
         remote.execute("BEGIN;" + blockSql);
         local.execute(concurrentSql);
         remote.expectError("COMMIT", "40001");
+    }
+
+    static Stream<Arguments> listSequenceRemovals() {
+        return Sets.cartesianProduct(
+                        ImmutableSet.of(
+                                "DROP TABLE owners",
+                                "ALTER TABLE owners DROP number",
+                                "RESTORE TABLE owners TO VERSION AS OF :version"),
+                        ImmutableSet.of(
+                                "ALTER TABLE accounts ALTER balance SET DEFAULT nextval('owners_number_seq')",
+                                "CREATE DOMAIN ticket AS bigint DEFAULT nextval('owners_number_seq')",
+                                "CREATE FUNCTION take_ticket() RETURNS bigint RETURN nextval('owners_number_seq')"))
+                .stream()
+                .flatMap(pair -> Stream.of(
+                        Arguments.of(pair.getFirst(), pair.getLast()), Arguments.of(pair.getLast(), pair.getFirst())));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSequenceRemovals")
+    void removalOfASerialColumnConflictsWithANewUseOfItsSequence(String blockSql, String concurrentSql) {
+        local.execute("CREATE TABLE owners (id bigint)");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("ALTER TABLE owners ADD number serial");
+        remote.execute("BEGIN;" + blockSql.replace(":version", version));
+        local.execute(concurrentSql.replace(":version", version));
+        remote.expectError("COMMIT", "40001");
+    }
+
+    @Test
+    void existingUseOfASerialSequenceIsNoConflict() {
+        local.execute(
+                "CREATE TABLE owners (id serial); CREATE TABLE invoices (id int DEFAULT nextval('owners_id_seq'))");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        remote.execute("BEGIN; ALTER TABLE invoices ADD note text");
+        local.execute("ALTER TABLE owners ALTER id DROP DEFAULT");
+        local.execute("RESTORE TABLE owners TO VERSION AS OF " + version);
+        remote.execute("COMMIT");
+        assertThat(remote.queryValue("INSERT INTO invoices DEFAULT VALUES RETURNING id"))
+                .isEqualTo("1");
     }
 
     @ParameterizedTest

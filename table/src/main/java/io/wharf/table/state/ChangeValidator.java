@@ -1,6 +1,5 @@
 package io.wharf.table.state;
 
-import com.google.common.collect.Lists;
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.ColumnLists;
@@ -49,11 +48,7 @@ public final class ChangeValidator {
         try {
             altered = ChangeApplier.applySchemaChanges(state, changes);
             if (changes.getSchemaChangesCount() > 0) {
-                // Each dropped relation has a precondition.
-                SequenceUses.checkDrops(
-                        Lists.transform(changes.getPreconditionsList(), RelationPrecondition::getRelationId),
-                        state.getCatalog(),
-                        altered.getCatalog());
+                SequenceUses.checkDrops(changes, state.getCatalog(), altered.getCatalog());
             }
         } catch (WharfException exception) {
             return new ChangeCheck.Conflict(describeSchemaConflict(exception));

@@ -522,14 +522,16 @@ public final class Workspace {
     }
 
     private DatabaseState rebaseSchemaChanges(DatabaseState newer) {
-        ChangeValidator.findViolatedPrecondition(newer, encodePreconditions().build())
-                .ifPresent(reason -> {
-                    throw TableErrors.createSerializationFailure(reason);
-                });
+        TransactionChanges preconditions = encodePreconditions().build();
+        ChangeValidator.findViolatedPrecondition(newer, preconditions).ifPresent(reason -> {
+            throw TableErrors.createSerializationFailure(reason);
+        });
         guards.checkPartitions(base, newer);
         try {
             DatabaseState altered = newer.applySchemaChanges(schemaChanges);
-            SequenceUses.checkDrops(listDroppedIds(), newer.getCatalog(), altered.getCatalog());
+            if (!schemaChanges.isEmpty()) {
+                SequenceUses.checkDrops(preconditions, newer.getCatalog(), altered.getCatalog());
+            }
             return altered;
         } catch (WharfException exception) {
             throw TableErrors.createSerializationFailure(ChangeValidator.describeSchemaConflict(exception), null);
@@ -651,10 +653,11 @@ public final class Workspace {
         return changes;
     }
 
-    private static List<Long> listDependencyIds(RelationDefinition relation) {
+    private List<Long> listDependencyIds(RelationDefinition relation) {
         List<Long> ids = new ArrayList<>(ObjectReferences.listIds(relation));
         relation.listSources().forEach(dependency -> ids.add(dependency.relationId()));
         ids.addAll(SequenceUses.listIds(relation));
+        ids.addAll(SequenceUses.listNewlyUsedTableIds(relation, base.getCatalog()));
         return ids;
     }
 }
