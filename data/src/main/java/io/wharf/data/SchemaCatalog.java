@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The schemas, tables and views of one database at one version. Immutable. */
 public interface SchemaCatalog {
@@ -67,6 +68,16 @@ public interface SchemaCatalog {
     /** Returns the functions named {@code functionName} in all schemas. */
     default List<FunctionDefinition> listFunctions(String functionName) {
         return FunctionDefinition.indexFunctions(this).get(functionName);
+    }
+
+    /** Returns the default of {@code column}, or else that of its domain. The domain of a past table may have been dropped. */
+    default @Nullable String findDefaultSql(ColumnDefinition column) {
+        return column.defaultSql() != null || column.domainId() == 0
+                ? column.defaultSql()
+                : findRelation(column.domainId())
+                        .map(domain -> ((TypeDefinition) domain).base())
+                        .map(this::findDefaultSql)
+                        .orElse(null);
     }
 
     /** Returns the partitions of the table {@code parentId}. */

@@ -92,6 +92,8 @@ class RestoreCompletenessTest extends AccessTestBase {
                 "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id numeric DEFAULT nextval('parcels_id_seq'), item int)",
                 "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id float8 DEFAULT nextval('parcels_id_seq'), item int)",
                 "CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id text DEFAULT nextval('parcels_id_seq'), item int)",
+                "CREATE SEQUENCE parcels_id_seq; CREATE DOMAIN code AS int DEFAULT nextval('parcels_id_seq'); CREATE TABLE parcels (id code, item int)",
+                "CREATE SEQUENCE parcels_id_seq; CREATE DOMAIN code AS int DEFAULT nextval('parcels_id_seq'); CREATE DOMAIN parcel_code AS code; CREATE TABLE parcels (id parcel_code, item int)",
                 "CREATE SEQUENCE parcels_id_seq INCREMENT -3; CREATE TABLE parcels (id int DEFAULT nextval('parcels_id_seq'), item int)"
             })
     void generatorSkipsRestoredValuesAfterAReset(String createSql) {

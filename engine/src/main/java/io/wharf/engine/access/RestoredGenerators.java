@@ -119,7 +119,9 @@ public record RestoredGenerators(
                 .findFirst()
                 .flatMap(column -> table.findIdentity(column)
                         .map(identity -> relations.getSequence(table, identity))
-                        .or(() -> SequenceReferences.findPlainDefaultId(column).flatMap(relations::findSequence)));
+                        .or(() -> SequenceReferences.findPlainDefaultId(
+                                        column.withDefaultSql(catalog.findDefaultSql(column)))
+                                .flatMap(relations::findSequence)));
     }
 
     /** The values in a table must not exhaust a counter that another owner depends on, except through a copy of that table. */

@@ -62,17 +62,6 @@ record UserTypes(BindContext context) {
                 : context.getEnvironment().catalog().findRelation(domainId).map(TypeDefinition.class::cast);
     }
 
-    /** Returns the default of {@code column}, or else that of its domain. */
-    @Nullable
-    String findDefaultSql(ColumnDefinition column) {
-        return column.defaultSql() != null
-                ? column.defaultSql()
-                : findDomain(column.domainId())
-                        .map(TypeDefinition::base)
-                        .map(this::findDefaultSql)
-                        .orElse(null);
-    }
-
     static boolean hasUserType(ColumnDefinition column) {
         return column.domainId() != 0 || column.type().getEnumId() != 0;
     }

@@ -330,7 +330,7 @@ final class WriteTarget {
         if (identity.isPresent()) {
             return Identities.createNextValue(column, identity.get());
         }
-        String sql = new UserTypes(context).findDefaultSql(column);
+        String sql = context.getEnvironment().catalog().findDefaultSql(column);
         if (sql == null || column.generation() != null) {
             return Coercions.createNull(column.type());
         }
