@@ -20,6 +20,7 @@ record BatchExecutor(SessionState session) {
     static boolean canBatch(StatementHandle previous, StatementHandle next) {
         return findBatchableWrite(next).isPresent()
                 && !next.getLastPlan().getQueries().readsStatementTime()
+                && !next.getLastPlan().getQueries().changesSettings()
                 && previous.getText().equals(next.getText())
                 && Objects.equals(previous.getResultColumns(), next.getResultColumns());
     }
@@ -63,6 +64,7 @@ record BatchExecutor(SessionState session) {
                     || (e.getSqlState() == SqlState.QUERY_CANCELED && !session.activeStatement.hasTimedOut())) {
                 throw e;
             }
+            run.discardCurrentValues();
             return List.of();
         }
         run.setCallCount(executions.size());

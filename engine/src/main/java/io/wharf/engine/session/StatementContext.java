@@ -75,12 +75,16 @@ final class StatementContext implements SessionContext {
     /** Null unless the expressions are those of a role that must not change the session. */
     private final @Nullable IsolatedSession isolation;
 
+    private final CurrentValues.StatementValues currentValues;
+
     private final Cancellation cancellation;
     private @Nullable SchemaCatalog lastCatalog;
     private volatile List<String> boundSearchPath;
     private volatile List<ColumnDefinition> listedColumns = List.of();
     private volatile boolean settingsFrozen;
     private volatile boolean isQuery;
+    /** Whether later statements may run before this one has produced all its rows. Its volatile calls never run again. */
+    private volatile boolean streamsRows;
     /** A statement on tables may run again, and may evaluate a call for rows that it does not return. */
     private volatile boolean mayCallLockFunctions;
 
@@ -88,6 +92,15 @@ final class StatementContext implements SessionContext {
     private volatile boolean hasRowSecurity;
 
     StatementContext(SessionState session, List<@Nullable Object> parameters, Cancellation cancellation) {
+        this(session, parameters, cancellation, null);
+    }
+
+    /** {@code batchContext} is that of the batch to which this execution belongs, if any. */
+    StatementContext(
+            SessionState session,
+            List<@Nullable Object> parameters,
+            Cancellation cancellation,
+            @Nullable StatementContext batchContext) {
         this.cancellation = cancellation;
         this.session = session;
         this.access = session.getAccess();
@@ -98,6 +111,10 @@ final class StatementContext implements SessionContext {
         this.statementStartMicros = TransactionManager.readClockMicros();
         this.transactionStartMicros = Math.min(statementStartMicros, transaction.getStartMicros());
         this.isolation = session.client.isolatesExpressions() ? new IsolatedSession(settingValues) : null;
+        this.currentValues = batchContext != null
+                ? batchContext.currentValues
+                : (isolation == null ? session.currentValues : isolation.currentValues)
+                        .startStatement(transaction.mayRerunStatements());
     }
 
     private StatementContext(StatementContext caller, SessionAccess owner, SchemaCatalog catalog) {
@@ -113,6 +130,7 @@ final class StatementContext implements SessionContext {
         this.statementStartMicros = caller.statementStartMicros;
         this.transactionStartMicros = caller.transactionStartMicros;
         this.isolation = new IsolatedSession(settingValues);
+        this.currentValues = isolation.currentValues.startStatement(false);
         this.settingsFrozen = caller.settingsFrozen;
         this.canReadViewSources = () -> caller.canReadViewSources.getAsBoolean();
     }
@@ -132,6 +150,7 @@ final class StatementContext implements SessionContext {
 
     void setBoundStatement(BoundStatement statement) {
         isQuery = statement.command() instanceof Command.Query;
+        streamsRows = isQuery || statement.command() instanceof Command.DeclareCursor;
         hasRowSecurity = statement.uses().hidesRows();
         mayCallLockFunctions = isQuery && statement.readTableIds().isEmpty();
     }
@@ -197,8 +216,11 @@ final class StatementContext implements SessionContext {
                 session.activeStatement.getCatalogMemory());
     }
 
-    private CurrentValues getCurrentValues() {
-        return isolation == null ? session.currentValues : isolation.currentValues;
+    CurrentValues.StatementValues getCurrentValues() {
+        if (streamsRows) {
+            currentValues.moveToEnd();
+        }
+        return currentValues;
     }
 
     @Override
@@ -273,6 +295,7 @@ final class StatementContext implements SessionContext {
 
     @Override
     public long takeNextValue(Generator generator) {
+        getCurrentValues().checkNextValue(generator);
         try {
             long value = session.database.getDatabase().getGenerators().takeValue(generator);
             getCurrentValues().recordNextValue(generator, value);
@@ -340,15 +363,18 @@ final class StatementContext implements SessionContext {
     public synchronized void setGeneratorState(Generator generator, Generator.State state) {
         session.services.commitService().requireFeature(FormatFeature.SEQUENCES);
         session.database.getDatabase().getGenerators().setState(generator, state);
-        if (state.isCalled()) {
-            getCurrentValues().recordSetValue(generator, state.lastValue());
-        }
+        getCurrentValues().recordSetValue(generator, state);
     }
 
     @Override
     public synchronized long getCurrentValue(@Nullable Generator generator) {
         // Another run of an earlier insert could generate other values than the one that is returned.
-        transaction.disableCatchUp("called currval or lastval");
+        String reason = "called currval or lastval";
+        if (settingsFrozen && !streamsRows) {
+            // A catch-up has reached a call that the first run skipped.
+            throw CurrentValues.createConflict(reason);
+        }
+        transaction.disableCatchUp(reason);
         return getCurrentValues().getValue(generator);
     }
 

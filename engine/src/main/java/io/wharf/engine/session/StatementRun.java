@@ -88,7 +88,8 @@ final class StatementRun implements StatementScope, SchemaHistory {
                 parameters,
                 new Cancellation(),
                 new SearchPathFilter(
-                        session.getAccess(), statement.getSharedStatement().isDdl()));
+                        session.getAccess(), statement.getSharedStatement().isDdl()),
+                null);
     }
 
     private StatementRun(
@@ -96,19 +97,21 @@ final class StatementRun implements StatementScope, SchemaHistory {
             StatementHandle statement,
             List<@Nullable Object> parameters,
             Cancellation cancellation,
-            SearchPathFilter pathFilter) {
+            SearchPathFilter pathFilter,
+            @Nullable StatementContext batchContext) {
         this.pathFilter = pathFilter;
         this.session = session;
         this.access = pathFilter.getAccess();
         this.statement = statement;
-        this.context = new StatementContext(session, statement.convertParameters(parameters), cancellation);
+        this.context =
+                new StatementContext(session, statement.convertParameters(parameters), cancellation, batchContext);
         this.planContext = context;
         this.transaction = session.transactions.getTransaction();
     }
 
     /** Returns a run of this run's batch, with the same cancellation and the same resolution of names. */
     StatementRun createBatchRun(StatementHandle variant, List<@Nullable Object> parameters) {
-        return new StatementRun(session, variant, parameters, getCancellation(), pathFilter);
+        return new StatementRun(session, variant, parameters, getCancellation(), pathFilter, context);
     }
 
     void setOwnerSelector(OwnerSelector selector) {
@@ -410,6 +413,16 @@ final class StatementRun implements StatementScope, SchemaHistory {
         }
         session.activeStatement.resumeRun(this);
         getCancellation().throwIfCancelled();
+    }
+
+    @Override
+    public void discardCurrentValues() {
+        context.getCurrentValues().discardChanges();
+    }
+
+    @Override
+    public Runnable saveCurrentValues() {
+        return context.getCurrentValues().saveChanges();
     }
 
     @Override

@@ -56,7 +56,7 @@ public final class CommandQueries {
                 command instanceof Write write
                         ? SourceOrder.numberChanges(write)
                         : Objects.requireNonNull(findMainPlan(command))));
-        this.changesSettings = Suppliers.memoize(() -> callsFunction(Set.of("set_config")));
+        this.changesSettings = Suppliers.memoize(() -> callsFunction(Set.of("set_config", "setval")));
         this.readsStatementTime = Suppliers.memoize(() -> callsFunction(Set.of("statement_timestamp")));
         this.pointWrite = Suppliers.memoize(() -> command instanceof Write write
                 ? PointWrite.prepareWrite(write, parameterTypes, executor)
@@ -231,6 +231,7 @@ public final class CommandQueries {
         return readsStatementTime.get();
     }
 
+    /** Returns whether the command calls set_config or setval, whose effects outlast a discarded run. */
     public boolean changesSettings() {
         return changesSettings.get();
     }

@@ -158,6 +158,11 @@ public final class Transaction {
         log.disableLog(reason);
     }
 
+    /** Returns whether a catch-up may run one of the finished statements again. */
+    public boolean mayRerunStatements() {
+        return log.hasStatements();
+    }
+
     /** Keeps a last point write from committing by itself, before the changes to the shared catalog. */
     public void disableCombining() {
         combiningDisabled = true;
@@ -480,10 +485,10 @@ public final class Transaction {
         }
     }
 
-    /** Later statements keep the settings with which they started, so another run could not pass a new value to them. */
+    /** Later statements keep the settings with which they started, so another run could not pass a new value to them, and it would set a sequence back. */
     private void disableCatchUpForSettings(BoundPlan plan) {
         if (plan.getQueries().changesSettings()) {
-            disableCatchUp("called set_config in a write");
+            disableCatchUp("called set_config or setval in a write");
         }
     }
 

@@ -83,6 +83,10 @@ final class TransactionLog {
         return disabledReason == null;
     }
 
+    boolean hasStatements() {
+        return !statements.isEmpty();
+    }
+
     boolean hasOnlyWrites() {
         return isEnabled() && statements.size() == writes.size();
     }

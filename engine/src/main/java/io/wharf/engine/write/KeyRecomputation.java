@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Moves the changes of one run of a write to newer snapshots. It keeps the changes of the keys that no concurrent change
@@ -36,8 +37,14 @@ final class KeyRecomputation {
     /** Keeps each query within the local executor's budget. */
     private static final int MAX_KEYS_PER_QUERY = 20_000;
 
-    /** {@code returnedRows} replace those of {@code primaryKeys}. */
-    record Result(Workspace workspace, long rowCountDelta, RowBatch primaryKeys, ReturnedRows returnedRows) {}
+    /** {@code returnedRows} replace those of {@code primaryKeys}. {@code changeCount} and {@code insertsRows} describe the recomputed changes. */
+    record Result(
+            Workspace workspace,
+            long rowCountDelta,
+            RowBatch primaryKeys,
+            ReturnedRows returnedRows,
+            long changeCount,
+            boolean insertsRows) {}
 
     private final Write write;
     private final SnapshotChange change;
@@ -50,6 +57,7 @@ final class KeyRecomputation {
     private final BitSet writtenGroups = new BitSet();
 
     private StatementChanges changes;
+    private boolean insertsRows;
 
     KeyRecomputation(
             Write write,
@@ -67,6 +75,7 @@ final class KeyRecomputation {
 
     /** {@code before} is the workspace to which the statement would now write. The {@link SnapshotChange} has been advanced. */
     Result recomputeKeys(Workspace before) {
+        insertsRows = false;
         StaleChanges stale = finder.findStaleChanges(changes, before);
         StatementChanges retained = changes.undoDeletes(stale.removedAddresses());
         Workspace kept =
@@ -85,7 +94,13 @@ final class KeyRecomputation {
                         keys, discarded, new StatementChanges(kept, after, changes.tableId()).findWrittenKeys(keys));
             }
             changes = new StatementChanges(before, after, changes.tableId());
-            return new Result(after, applier.getRowCount() - discardedCount, keys, applier.getReturnedRows());
+            return new Result(
+                    after,
+                    applier.getRowCount() - discardedCount,
+                    keys,
+                    applier.getReturnedRows(),
+                    applier.getRowCount(),
+                    insertsRows);
         }
     }
 
@@ -104,8 +119,10 @@ final class KeyRecomputation {
         if (analysis.isByPrimaryKey() && !analysis.keepsTargetRows()) {
             for (int start = 0; start < sourceKeys.rowCount(); start += MAX_KEYS_PER_QUERY) {
                 int[] indexes = Indexes.createRange(start, Math.min(sourceKeys.rowCount(), start + MAX_KEYS_PER_QUERY));
-                applier.applyBatch(new RestrictedPlan(change, kept.getSnapshot(), null)
-                        .computeRows(analysis.changes(), sourceKeys.gather(indexes, indexes.length)));
+                applyBatch(
+                        applier,
+                        new RestrictedPlan(change, kept.getSnapshot(), null)
+                                .computeRows(analysis.changes(), sourceKeys.gather(indexes, indexes.length)));
             }
             return stale.primaryKeys();
         }
@@ -116,7 +133,7 @@ final class KeyRecomputation {
         RowBatch rows = analysis.join() == null
                 ? new RestrictedPlan(change).computeRows(analysis.changes(), sourceKeys)
                 : computeMerge(analysis, stale, kept.getSnapshot());
-        applier.applyBatch(rows);
+        applyBatch(applier, rows);
         if (write.table().primaryKey().isEmpty()) {
             return stale.primaryKeys();
         }
@@ -128,6 +145,12 @@ final class KeyRecomputation {
                 List.of(
                         stale.primaryKeys(),
                         KeySets.filterRows(newKeys, rows.getColumn(Write.DELETED_ADDRESS_INDEX)::isNull)));
+    }
+
+    private void applyBatch(ChangeApplier applier, RowBatch rows) {
+        insertsRows |=
+                IntStream.range(0, rows.rowCount()).anyMatch(rows.getColumn(Write.DELETED_ADDRESS_INDEX)::isNull);
+        applier.applyBatch(rows);
     }
 
     /** Joins the stale target rows to their source rows. Only the stale source rows meet all their matches, so only they may insert. */

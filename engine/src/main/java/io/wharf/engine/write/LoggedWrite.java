@@ -9,6 +9,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.statement.CommandQueries;
+import io.wharf.executor.merge.SequenceCalls;
 import io.wharf.optimizer.rewrite.SourceOrder;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
@@ -193,6 +194,7 @@ public final class LoggedWrite implements LoggedStatement {
         SnapshotChange current = statement.getSnapshotChange(write, run.before.getSnapshot());
         KeyRecomputation.Result result;
         Workspace after;
+        Runnable restoreCurrentValues = statement.getScope().saveCurrentValues();
         try {
             current.advanceTo(before.getSnapshot());
             result = recomputeKeys(write, run, current, before);
@@ -202,11 +204,7 @@ public final class LoggedWrite implements LoggedStatement {
             lastRecomputed = after;
         } catch (RerunRequiredException e) {
             return rerunStatement(
-                    before,
-                    () -> command instanceof Command.CopyFrom || SourceOrder.needsNumbers(write)
-                            ? null
-                            : current.computeFromScalars(PlanInliner.inlineSubplans(write.changes())),
-                    Objects.requireNonNull(e.getMessage()));
+                    before, () -> computeFromScalars(write, current), Objects.requireNonNull(e.getMessage()));
         } catch (WharfException e) {
             // A lookup evaluates expressions for rows that the statement may skip, so only a complete run reports an
             // error.
@@ -217,8 +215,23 @@ public final class LoggedWrite implements LoggedStatement {
             return rerunStatement(
                     before, () -> null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
         }
+        if (SequenceCalls.numbersOrderedRows(write)) {
+            // No row stores a value that the recomputation took, so lastval stays that of the last source row.
+            restoreCurrentValues.run();
+        }
         statement.adjustOutcome(write, result);
         return after;
+    }
+
+    /** Returns the rows of another run of {@code write}, or null if its query must run. A point write then keeps its generated values. */
+    private @Nullable RowBatch computeFromScalars(Write write, SnapshotChange current) {
+        if (statement.getPlan().getCommand() instanceof Command.CopyFrom
+                || statement.isSmall()
+                || SourceOrder.needsNumbers(write)) {
+            return null;
+        }
+        statement.getScope().discardCurrentValues();
+        return current.computeFromScalars(PlanInliner.inlineSubplans(write.changes()));
     }
 
     /** Returns whether two bindings of a COPY differ only in what is enforced when its rows are written, such as keys. */

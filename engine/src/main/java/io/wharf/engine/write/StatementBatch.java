@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive executions of one single-row point write, which run together with the effect of running in sequence.
- * Executions with distinct keys are independent, so round {@code n} runs the {@code n}th execution of every key.
+ * Executions with distinct keys are independent, so round {@code n} runs the {@code n}th execution of every key. If their actions
+ * take sequence values, each round has consecutive executions instead.
  */
 public final class StatementBatch {
     /** The last returned column has the index of the execution that changed the row. */
@@ -83,7 +84,8 @@ public final class StatementBatch {
     public void addExecution(
             PointWrite write, List<@Nullable Object> parameters, Supplier<StatementScope> scopeFactory) {
         Variant variant = openVariants.get(write);
-        if (variant == null || (variant != variants.getLast() && write.hasVolatileSource())) {
+        if (variant == null
+                || (variant != variants.getLast() && (write.hasVolatileSource() || write.hasOrderedActions()))) {
             variant = new Variant(scopeFactory.get());
             variants.add(variant);
             openVariants.put(write, variant);
@@ -162,6 +164,9 @@ public final class StatementBatch {
                 write.inheritedColumnIndexes(),
                 write.keepsUniqueKeys());
         Variant first = variants.getFirst();
+        if (first.getSourceRows().getWrite().hasOrderedActions()) {
+            first.scope.discardCurrentValues();
+        }
         List<RowBatch> returnedRows = new ArrayList<>();
         Workspace changed = workspace;
         for (Map<Variant, IntArrayList> round : rounds) {
@@ -208,6 +213,9 @@ public final class StatementBatch {
                             "could not serialize access due to concurrent schema change"));
             if (variant.sourceRows == null || variant.sourceRows.getWrite() != write) {
                 rounds.clear();
+                if (variant == variants.getFirst()) {
+                    variant.scope.discardCurrentValues();
+                }
                 ExecutionContext context = variant.scope.createContext(snapshot, Map.of());
                 variant.sourceRows = write.readBatchSource(
                         variant.readParameters(
@@ -222,8 +230,9 @@ public final class StatementBatch {
     }
 
     private void assignRounds() {
-        int[] roundsByExecution =
-                SourceRows.countEarlierKeyUses(Lists.transform(variants, Variant::getSourceRows), executionCount);
+        List<SourceRows> sources = Lists.transform(variants, Variant::getSourceRows);
+        int[] roundsByExecution = SourceRows.assignRounds(
+                sources, executionCount, sources.getFirst().getWrite().hasOrderedActions());
         for (Variant variant : variants) {
             for (int rowIndex = 0; rowIndex < variant.getSourceRows().getRowCount(); rowIndex++) {
                 int round = roundsByExecution[variant.getSourceRows().getRowNumber(rowIndex)];

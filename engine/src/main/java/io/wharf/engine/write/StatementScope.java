@@ -61,6 +61,12 @@ public interface StatementScope {
         getCancellation().throwIfCancelled();
     }
 
+    /** Undoes the effect of the statement's runs so far on currval and lastval. */
+    void discardCurrentValues();
+
+    /** Returns the action that undoes the statement's later effects on currval and lastval. It may run several times. */
+    Runnable saveCurrentValues();
+
     /** Returns whether the session replays changes that already include those of foreign key actions, in any order of tables. */
     default boolean isReplica() {
         return false;

@@ -19,6 +19,7 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
+import io.wharf.executor.merge.SequenceCalls;
 import io.wharf.executor.point.PointWrite;
 import io.wharf.executor.point.SourceRows;
 import io.wharf.optimizer.rewrite.SourceOrder;
@@ -68,6 +69,9 @@ public final class WriteStatement {
     private @Nullable StatementBatch batch;
     private @Nullable BucketLoad bucketLoad;
     private @Nullable SourceRows sourceRows;
+    /** Restores currval and lastval as the evaluation of {@link #sourceRows} left them. */
+    private Runnable restoreSourceValues = () -> {};
+
     private Command.@Nullable ChangeSchema lastSchemaChange;
 
     /** Whether this point write has rows that are too large to be held at once, so that it streams them from its query. */
@@ -199,7 +203,9 @@ public final class WriteStatement {
     private void prefetchTargets(DatabaseState state) {
         if (batch != null) {
             batch.prefetchTargets(state);
-        } else if (findPointRowCount().isPresent() && !hasWideRows) {
+        } else if (findPointRowCount().isPresent()
+                && !hasWideRows
+                && findRowByRowQuery().isEmpty()) {
             ExecutionContext context = scope.createContext(state, Map.of());
             try {
                 getSourceRows(context).prefetchTargets(state, context);
@@ -216,12 +222,22 @@ public final class WriteStatement {
         }
         hasWideRows = true;
         sourceRows = null;
+        scope.discardCurrentValues();
+    }
+
+    /** Returns empty for a single row, whose source and action are always evaluated in order. */
+    private Optional<PreparedQuery> findRowByRowQuery() {
+        return findPointRowCount().orElse(0) > 1
+                ? plan.getQueries().findPointWrite().flatMap(PointWrite::findRowByRowQuery)
+                : Optional.empty();
     }
 
     private SourceRows getSourceRows(ExecutionContext context) {
         PointWrite write = plan.getQueries().findPointWrite().orElseThrow();
         if (sourceRows == null || sourceRows.getWrite() != write) {
+            scope.discardCurrentValues();
             sourceRows = write.readSource(context);
+            restoreSourceValues = scope.saveCurrentValues();
         }
         return sourceRows;
     }
@@ -279,6 +295,13 @@ public final class WriteStatement {
     /** Like {@link #runStatement}, with the plan of the last run. {@code changes} are the rows of its query, if they are known. */
     Workspace runPlan(Workspace workspace, @Nullable RowBatch changes) {
         assignedKeys = new AssignedKeys();
+        if (changes == null && batch == null) {
+            if (sourceRows == null) {
+                scope.discardCurrentValues();
+            } else {
+                restoreSourceValues.run();
+            }
+        }
         if (plan.getCommand() instanceof Command.CompoundWrite compound) {
             CompoundRun run = new CompoundRun(scope, reservation, workspace, assignedKeys);
             setOutcome(run.runSteps(compound, plan.getQueries(), new ReferenceChecker(executor, scope)));
@@ -372,6 +395,17 @@ public final class WriteStatement {
                 && !result.returnedRows()
                         .hasOnlyKeysOf(Objects.requireNonNull(getOutcome().returnedRows()))) {
             throw new RerunRequiredException("returns further rows in the order of its source");
+        }
+        if (result.changeCount() > 0
+                && SequenceCalls.numbersOrderedRows(write)
+                && (result.insertsRows() || SequenceCalls.affectsMatchedRows(write))) {
+            throw new RerunRequiredException("takes sequence values in the order of its source");
+        }
+        // Only a complete run removes the value of the discarded change from currval and lastval.
+        if (findPointRowCount().orElse(0) == 1
+                && (result.changeCount() > 0 || result.rowCountDelta() != 0)
+                && SequenceCalls.countNextValueCalls(write.changes()) > 0) {
+            throw new RerunRequiredException("takes a sequence value for its only row");
         }
     }
 
@@ -605,7 +639,11 @@ public final class WriteStatement {
         if (findPointRowCount().isPresent() && !hasWideRows) {
             ExecutionContext context = scope.createContext(snapshot, Map.of());
             try {
-                return getSourceRows(context).computeChanges(context);
+                return findRowByRowQuery()
+                        .map(query -> RowBatch.concatenate(
+                                ((Write) plan.getCommand()).changes().getOutputTypes(),
+                                query.execute(context).readAllBatches()))
+                        .orElseGet(() -> getSourceRows(context).computeChanges(context));
             } catch (WharfException e) {
                 switchToStreaming(e);
             }

@@ -74,12 +74,14 @@ public final class PhysicalPlanner implements QueryExecutor {
     }
 
     private PreparedQuery prepareBatchQuery(Plan original) {
-        Plan plan = SideEffectColumns.applyLimitsFirst(NullComparisons.simplifyConditions(original));
+        Plan plan = SideEffectColumns.applyLimitsFirst(
+                NullComparisons.simplifyConditions(RowByRowQuery.postponeChanges(original)));
         return createQuery(plan, keyJoins == null ? null : keyJoins.compileKeyJoin(plan, withoutColumnCache(general)));
     }
 
     @Override
-    public PreparedQuery prepareBulkQuery(Plan plan) {
+    public PreparedQuery prepareBulkQuery(Plan original) {
+        Plan plan = RowByRowQuery.postponeChanges(original);
         return RowByRowQuery.needsRowOrder(plan)
                 ? prepareQuery(plan)
                 : createQuery(plan, keyJoins == null ? null : keyJoins.compilePageScan(plan, this));

@@ -6,8 +6,13 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
+import io.wharf.executor.merge.KeyedWrite;
+import io.wharf.executor.merge.SequenceCalls;
+import io.wharf.executor.rowwise.RowByRowQuery;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +31,9 @@ public final class PointWrite {
     private static final String PARAMETERS_NAME = "parameters";
 
     private final RowCountBound bound;
-    private final boolean batchable;
+    private final Supplier<Boolean> batchable;
+    private final Supplier<Boolean> orderedActions;
+    private final Supplier<Optional<PreparedQuery>> rowByRowQuery;
     private final Supplier<Boolean> volatileSource;
     private final Supplier<Boolean> volatileChanges;
 
@@ -46,8 +53,19 @@ public final class PointWrite {
                 && !write.keepsUniqueKeys()
                 && write.kind() != Write.Kind.DELETE
                 && write.repeatPolicy() != Write.RepeatPolicy.SKIP_REPEATED_KEY;
-        this.batchable = (plan.hasSingleRow() || plan.hasListedRows())
-                && (plan.lookup() == null || (write.replacesKeys() && !mayReassignUniqueKey));
+        KeyedWrite.Lookup lookup = plan.lookup();
+        this.batchable = Suppliers.memoize(() -> (plan.hasSingleRow() || plan.hasListedRows())
+                && (lookup == null
+                        || (write.replacesKeys()
+                                && !mayReassignUniqueKey
+                                && SequenceCalls.keepsExecutionOrder(
+                                        write.changes(), new KeyedWrite(plan.source(), plan.rowPlan(), lookup)))));
+        this.orderedActions = Suppliers.memoize(() -> lookup != null
+                && SequenceCalls.countNextValueCalls(new Plan.Filter(plan.rowPlan(), lookup.residual())) > 0);
+        this.rowByRowQuery = Suppliers.memoize(() ->
+                lookup != null && !lookup.inner() && RowByRowQuery.interleavesActions(write.changes(), plan.rowPlan())
+                        ? Optional.of(executor.prepareQuery(write.changes()))
+                        : Optional.empty());
         this.volatileSource = Suppliers.memoize(() -> Plans.isVolatile(plan.source()));
         this.volatileChanges = Suppliers.memoize(() -> Plans.isVolatile(write.changes()));
         this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), executor));
@@ -73,7 +91,17 @@ public final class PointWrite {
 
     /** Returns whether an execution that lists one row reads and changes at most the row with one key, as {@link #readBatchSource} requires. */
     public boolean isBatchable() {
-        return batchable;
+        return batchable.get();
+    }
+
+    /** Returns whether an execution takes a sequence value after it has read its target, so that a batch must not reorder executions. */
+    public boolean hasOrderedActions() {
+        return orderedActions.get();
+    }
+
+    /** Returns the query of the changes if they cannot be computed from {@link #readSource}, because each row's action must precede the next row. */
+    public Optional<PreparedQuery> findRowByRowQuery() {
+        return rowByRowQuery.get();
     }
 
     /** Returns whether the values of an execution's row depend on the executions before it, as an identity column does. */

@@ -43,12 +43,15 @@ public final class SourceRows {
         return (int) ((LongVector) source.columns().getLast()).getLong(rowIndex);
     }
 
-    /** Returns, for each row number below {@code rowNumberLimit}, how many rows of {@code sources} with a lower number read the same key. */
-    public static int[] countEarlierKeyUses(List<SourceRows> sources, int rowNumberLimit) {
-        int[] counts = new int[rowNumberLimit];
+    /**
+     * Returns, for each row number below {@code rowNumberLimit}, the first round after those of the earlier rows of {@code sources} that
+     * read the same key. With {@code keepsOrder}, no row has a lower round than an earlier one.
+     */
+    public static int[] assignRounds(List<SourceRows> sources, int rowNumberLimit, boolean keepsOrder) {
+        int[] rounds = new int[rowNumberLimit];
         TargetReader reader = sources.getFirst().program.findTargetReader();
         if (reader == null) {
-            return counts;
+            return rounds;
         }
         GroupTable keys = new GroupTable(reader.getKeyTypes());
         int[] keyIds = new int[rowNumberLimit];
@@ -59,11 +62,17 @@ public final class SourceRows {
                 keyIds[rows.getRowNumber(rowIndex)] = groupIds[rowIndex];
             }
         }
-        int[] useCounts = new int[keys.getGroupCount()];
+        int[] nextRoundsByKey = new int[keys.getGroupCount()];
+        int minRound = 0;
         for (int rowNumber = 0; rowNumber < rowNumberLimit; rowNumber++) {
-            counts[rowNumber] = keyIds[rowNumber] == GroupTable.ABSENT ? 0 : useCounts[keyIds[rowNumber]]++;
+            int keyId = keyIds[rowNumber];
+            if (keyId != GroupTable.ABSENT) {
+                rounds[rowNumber] = Math.max(minRound, nextRoundsByKey[keyId]);
+                nextRoundsByKey[keyId] = rounds[rowNumber] + 1;
+                minRound = keepsOrder ? rounds[rowNumber] : 0;
+            }
         }
-        return counts;
+        return rounds;
     }
 
     /** Reads the target rows in {@code state}, which is the snapshot of {@code context}, unless an earlier call has. */

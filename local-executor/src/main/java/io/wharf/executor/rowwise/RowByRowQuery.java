@@ -6,7 +6,9 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.explain.PlanText;
+import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import java.util.List;
 import java.util.function.Function;
 
@@ -21,11 +23,53 @@ public final class RowByRowQuery implements PreparedQuery {
     /** {@code prepareQuery} prepares the parts of {@code plan} that change no setting. */
     public RowByRowQuery(Plan plan, Function<Plan, PreparedQuery> prepareQuery) {
         this.plan = plan;
-        this.source = new RowSourceCompiler(plan, prepareQuery).compileQuery(plan);
+        this.source = new RowSourceCompiler(plan, prepareQuery).compileQuery(interleaveTargetLookups(plan, false));
     }
 
     public static boolean needsRowOrder(Plan plan) {
         return SettingAccess.needsRowOrder(plan);
+    }
+
+    /** Returns {@code plan}, which needs no row order, with the nextval calls of each select list above its ORDER BY. */
+    public static Plan postponeChanges(Plan plan) {
+        return SettingAccess.CHANGE.occursIn(plan)
+                ? Plans.rewrite(
+                        plan,
+                        node -> node instanceof Plan.Sort sort
+                                        && !RowSourceCompiler.listPostponedChanges(sort)
+                                                .isEmpty()
+                                ? RowSourceCompiler.postponeChanges(sort)
+                                : node)
+                : plan;
+    }
+
+    /** Returns whether {@code rowPlan}, the actions of the write {@code changes}, must see one source row after the other. */
+    public static boolean interleavesActions(Plan changes, Plan rowPlan) {
+        return needsRowOrder(changes)
+                && (SettingAccess.READ.occursIn(rowPlan) || SettingAccess.CHANGE.occursIn(rowPlan));
+    }
+
+    /**
+     * Makes the join of an upsert or MERGE to its target lateral, if its source changes a setting and its actions use one. {@code
+     * consumerUsesSettings} is whether a node above {@code plan} does.
+     */
+    private static Plan interleaveTargetLookups(Plan plan, boolean consumerUsesSettings) {
+        return switch (plan) {
+            case Plan.Project _, Plan.Filter _ ->
+                Plans.mapInputs(
+                        plan,
+                        input -> interleaveTargetLookups(
+                                input,
+                                consumerUsesSettings
+                                        || Plans.getExpressions(plan).stream().anyMatch(SettingAccess::usesSettings)));
+            case Plan.Join join
+            when consumerUsesSettings
+                    && join.kind() == Plan.JoinKind.LEFT
+                    && KeyPath.isTargetScan(join.right())
+                    && SettingAccess.CHANGE.occursIn(join.left()) ->
+                new Plan.Join(join.kind(), join.left(), join.right(), join.condition(), true);
+            default -> plan;
+        };
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.SymbolAllocator;
+import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,6 +80,7 @@ final class RowSourceCompiler {
             case Plan.Limit limit -> compileLimit(limit, isInterleaved);
             case Plan.Sort sort -> compileNode(postponeChanges(sort), isInterleaved);
             case Plan.Join join -> compileJoin(join, interleavesInput);
+            case Plan.Window window when onlyNumbersRows(window) -> compileRowNumber(window, isInterleaved);
             case Plan.With with -> compileWith(with, isInterleaved);
             case Plan.SetOperation _ ->
                 concatenateSources(Plans.getInputs(plan).stream()
@@ -115,11 +117,32 @@ final class RowSourceCompiler {
             case Plan.Join join ->
                 join.lateral() && (SettingAccess.CHANGE.occursIn(join.right()) || hasRowInput.getAsBoolean());
             case Plan.Sort sort -> !listPostponedChanges(sort).isEmpty();
+            case Plan.Window window -> onlyNumbersRows(window) && hasRowInput.getAsBoolean();
             case Plan.With with ->
                 hasRowInput.getAsBoolean()
                         || with.tables().stream().anyMatch(table -> SettingAccess.CHANGE.occursIn(table.query()))
                         || storesCommonTableScan(with.input());
             default -> false;
+        };
+    }
+
+    /** Returns whether {@code window} only numbers its input, as that of a write with RETURNING does. */
+    private static boolean onlyNumbersRows(Plan.Window window) {
+        return window.calls().size() == 1
+                && window.calls()
+                        .getFirst()
+                        .equals(WindowCall.createRowNumber(window.outputs().getLast(), List.of()));
+    }
+
+    private RowSource compileRowNumber(Plan.Window window, boolean isInterleaved) {
+        RowSource input = compileNode(window.input(), isInterleaved);
+        Symbol symbol = window.outputs().getLast();
+        return (state, consumer) -> {
+            AtomicLong rowNumber = new AtomicLong();
+            return input.forEachRow(state, () -> {
+                state.values().put(symbol, rowNumber.incrementAndGet());
+                return consumer.getAsBoolean();
+            });
         };
     }
 
@@ -244,17 +267,18 @@ final class RowSourceCompiler {
     }
 
     /** PostgreSQL evaluates a volatile output that is no sort key after the sort. */
-    private static List<Plan.Assignment> listPostponedChanges(Plan.Sort sort) {
+    static List<Plan.Assignment> listPostponedChanges(Plan.Sort sort) {
         Set<Symbol> keys = Plans.getReferencedSymbols(sort);
-        return sort.input() instanceof Plan.Project project
+        return sort.input() instanceof Plan.Project project && SettingAccess.CHANGE.occursInNode(project)
                 ? project.assignments().stream()
                         .filter(assignment -> !keys.contains(assignment.symbol())
-                                && SettingAccess.CHANGE.occursIn(assignment.expression()))
+                                && (SettingAccess.CHANGE.occursIn(assignment.expression())
+                                        || SettingAccess.readsCurrentValue(assignment.expression())))
                         .toList()
                 : List.of();
     }
 
-    private static Plan postponeChanges(Plan.Sort sort) {
+    static Plan postponeChanges(Plan.Sort sort) {
         Plan.Project project = (Plan.Project) sort.input();
         List<Plan.Assignment> postponed = listPostponedChanges(sort);
         Set<Plan.Assignment> sorted = new LinkedHashSet<>(project.assignments());

@@ -1,7 +1,7 @@
 package io.wharf.executor.rowwise;
 
-import io.wharf.data.Identity;
 import io.wharf.sql.function.LockFunctions;
+import io.wharf.sql.function.SequenceFunctions;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /** Finds the calls that use the session's settings, current sequence values or locks, in subqueries too. */
 enum SettingAccess {
-    READ(name -> name.equals("current_setting") || readsCurrentValue(name)),
+    READ(name -> name.equals("current_setting") || SequenceFunctions.readsCurrentValue(name)),
     CHANGE(name -> name.equals("set_config") || changesCurrentValue(name) || LockFunctions.isLockFunction(name));
 
     @SuppressWarnings("ImmutableEnumChecker") // The predicates have no state.
@@ -27,10 +27,14 @@ enum SettingAccess {
     /** Returns whether evaluation in batches could change the result of {@code plan}, or the locks that it takes. */
     static boolean needsRowOrder(Plan plan) {
         return callsFunction(plan, "set_config"::equals)
-                || (containsExpression(plan, node -> isCall(node, SettingAccess::readsCurrentValue))
+                || (containsExpression(plan, node -> isCall(node, SequenceFunctions::readsCurrentValue))
                         && callsFunction(plan, SettingAccess::changesCurrentValue))
                 || (Plans.containsNode(plan, Plan.Limit.class::isInstance)
                         && callsFunction(plan, LockFunctions::isLockFunction));
+    }
+
+    static boolean readsCurrentValue(Expression expression) {
+        return Expressions.anyMatch(expression, node -> evaluatesFunction(node, SequenceFunctions::readsCurrentValue));
     }
 
     boolean occursIn(Plan plan) {
@@ -45,12 +49,8 @@ enum SettingAccess {
         return Plans.getExpressions(node).stream().anyMatch(this::occursIn);
     }
 
-    private static boolean readsCurrentValue(String name) {
-        return name.equals("currval") || name.equals("lastval");
-    }
-
     private static boolean changesCurrentValue(String name) {
-        return name.equals("nextval") || name.equals("setval") || name.startsWith(Identity.FUNCTION_NAME_PREFIX);
+        return SequenceFunctions.takesNextValue(name) || name.equals("setval");
     }
 
     private static boolean callsFunction(Plan plan, Predicate<String> matchesName) {

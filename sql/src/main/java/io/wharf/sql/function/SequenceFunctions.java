@@ -3,6 +3,7 @@ package io.wharf.sql.function;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Generator;
+import io.wharf.data.Identity;
 import io.wharf.data.SequenceUse;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +15,15 @@ public final class SequenceFunctions {
     public static final Set<String> NAMES = Set.of("nextval", "currval", "setval");
 
     private SequenceFunctions() {}
+
+    /** Returns whether {@code functionName} is that of nextval, or of the default of a serial or identity column. */
+    public static boolean takesNextValue(String functionName) {
+        return functionName.equals("nextval") || functionName.startsWith(Identity.FUNCTION_NAME_PREFIX);
+    }
+
+    public static boolean readsCurrentValue(String functionName) {
+        return functionName.equals("currval") || functionName.equals("lastval");
+    }
 
     static void defineAll(Registry registry) {
         defineFunction(
