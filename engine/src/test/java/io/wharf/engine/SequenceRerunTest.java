@@ -203,6 +203,14 @@ class SequenceRerunTest extends EngineTestBase {
     }
 
     @Test
+    void upsertOnAUniqueIndexReadsTheValueOfItsOwnRow() {
+        local.execute("INSERT INTO customers (email) VALUES ('b')");
+        assertThat(local.query("INSERT INTO customers (email) VALUES ('a'), ('c'), ('b')"
+                        + " ON CONFLICT (email) DO UPDATE SET visit_count = lastval() RETURNING id, visit_count"))
+                .containsExactly("1|3", "4|null", "2|5");
+    }
+
+    @Test
     void runOnAConfirmedHeadReadsNoValueOfTheDiscardedRun() {
         TestSession session = openSession(1);
         session.execute("SELECT nextval('versions')");
