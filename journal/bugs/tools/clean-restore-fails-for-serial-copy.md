@@ -11,8 +11,10 @@
 **Second fix.** That helped only with `--if-exists`, because `DROP DEFAULT` removed a serial column's sequence if its counter was shared. It was 2BP01 if a third table used that sequence.
 The sequence now remains as a stored one on the same counter, and `setval` counts it as a sharer. An unused one does not block `setval` on the original, which works after a copy's `DROP DEFAULT` as before.
 
-A stored sequence is not checked against a grant on the source. So if a grantee's copy shares the counter with another owner, the sequence gets a new counter above the reserved values. That of a temporary copy is still dropped.
+**Still open.** A stored sequence is not checked against a grant on the source. So if a grantee's copy shares the counter with another owner, the sequence is still dropped, as is that of a temporary copy.
 
-**Cost.** As with `RESTART`, such a new counter ignores the values that other transactions reserve before the DDL commits.
+**Failed attempt.** That sequence got a new counter above the reserved values. A model-run review showed that it repeated the ids of inserts between the DDL and its commit: 1,001 rows had 532 ids.
+A conflict with those inserts would not cover direct calls of `nextval`, so the attempt was undone. No release has it.
 
-**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; `SequenceTest.sequenceOfASharedCounterOutlastsItsDefault` and `sequenceOfAGranteesCopyGetsItsOwnCounterWithoutItsDefault`.
+**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; `SequenceTest.sequenceOfASharedCounterOutlastsItsDefault` and `sequenceThatIsSharedByAGrantIsDroppedWithItsDefault`.
+`QueryKnownIssuesTest.sequenceThatAGranteesCopySharesOutlastsItsDefault` is expected to fail.

@@ -146,18 +146,18 @@ class SequenceTest extends AccessTestBase {
         assertThat(local.queryValue(INSERT)).isEqualTo("101");
     }
 
-    @Test
-    void sequenceOfAGranteesCopyGetsItsOwnCounterWithoutItsDefault() {
+    @ParameterizedTest
+    @ValueSource(strings = {"items", "copied"})
+    void sequenceThatIsSharedByAGrantIsDroppedWithItsDefault(String tableName) {
         local.execute(
                 expandNames(
                         "CREATE TABLE items (id serial); GRANT SELECT, INSERT ON items TO :first; GRANT CREATE ON SCHEMA public TO :first"));
-        first.execute("CREATE TABLE copied (LIKE items INCLUDING DEFAULTS); INSERT INTO copied DEFAULT VALUES");
-        first.execute("ALTER TABLE copied ALTER id DROP DEFAULT");
-        assertThat(first.queryValue("SELECT nextval('copied_id_seq') > max(id) FROM copied"))
-                .isEqualTo("true");
+        first.execute("CREATE TABLE copied (LIKE items INCLUDING DEFAULTS)");
+        // A sequence with a new counter would repeat the ids of the inserts that precede the commit.
+        local.expectError("ALTER TABLE %1$s ALTER id SET DEFAULT nextval('%1$s_id_seq')".formatted(tableName), "2BP01");
 
-        first.execute("SELECT setval('copied_id_seq', 1000000)");
-        assertThat(Long.parseLong(local.queryValue(INSERT))).isLessThan(1000);
+        local.execute("ALTER TABLE %s ALTER id DROP DEFAULT".formatted(tableName));
+        local.expectError("SELECT nextval('%s_id_seq')".formatted(tableName), "42P01");
     }
 
     @Test

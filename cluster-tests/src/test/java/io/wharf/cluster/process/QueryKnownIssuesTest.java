@@ -249,6 +249,19 @@ class QueryKnownIssuesTest {
         assertThat(queryValue("SELECT max(id) FROM stops")).isEqualTo("99");
     }
 
+    @Test
+    @KnownIssue(failurePattern = "cannot drop sequence")
+    void sequenceThatAGranteesCopySharesOutlastsItsDefault() throws SQLException {
+        cluster.executeSql("ingest-0", """
+                CREATE ROLE copier; GRANT CREATE ON SCHEMA public TO copier;
+                CREATE TABLE receipts (id serial); GRANT SELECT, INSERT ON receipts TO copier""");
+        cluster.executeSql(
+                "ingest-0", "SET ROLE copier; CREATE TABLE copied_receipts (LIKE receipts INCLUDING DEFAULTS)");
+        cluster.executeSql("ingest-0", "ALTER TABLE receipts ALTER id SET DEFAULT nextval('receipts_id_seq')");
+        assertThat(queryValue("INSERT INTO receipts DEFAULT VALUES RETURNING id"))
+                .isEqualTo("1");
+    }
+
     private static String queryValue(String sql) throws SQLException {
         return queryValue(sql, Duration.ofMinutes(2));
     }

@@ -16,7 +16,6 @@ import io.wharf.sql.binder.SequenceBinder;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.system.RelationIndex;
-import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,14 +117,12 @@ final class SequenceChanges {
             return;
         }
         SequenceDefinition sequence = RelationIndex.of(catalog).getSequence(table, identity);
-        // A serial column's own sequence outlasts its default. The right of a temporary copy to a shared counter can
-        // end.
+        // A serial column's own sequence outlasts its default.
         if (allowsSequences
                 && commandTag.equals("ALTER TABLE")
                 && identity.kind() == Identity.Kind.SERIAL
                 && hasOwningColumn(replacement, sequence)
-                && !(SystemCatalog.isTemporarySchema(table.schemaName())
-                        && SharedGenerators.isShared(sequence, catalog))) {
+                && !SharedGenerators.isSharedByGrant(sequence, catalog)) {
             changes.add(new SchemaChange.CreateRelation(sequence.toStored()));
         } else {
             removedSequencesById.put(sequence.id(), sequence);

@@ -444,11 +444,6 @@ public final class SessionAccess {
 
     private SchemaChange separateGenerators(
             SchemaChange change, boolean isClone, SchemaCatalog catalog, Transaction transaction) {
-        if (change instanceof SchemaChange.CreateRelation(SequenceDefinition sequence)) {
-            return new SchemaChange.CreateRelation(
-                    getGenerators(principal, readCurrentObjects(catalog, transaction, false))
-                            .separateSequence(sequence));
-        }
         if (!(change instanceof SchemaChange.CreateRelation(TableDefinition table))
                 || table.identities().isEmpty()) {
             return change;

@@ -8,6 +8,8 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import io.wharf.commit.Database;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Generator;
 import io.wharf.data.Identity;
@@ -174,32 +176,29 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
     }
 
     /**
-     * Returns the new stored {@code sequence}. If it continues an implicit one whose counter a grantee shares with another owner, it gets
-     * its own counter, because only the uses of a table's generator are checked against the grant.
+     * Returns whether the implicit {@code sequence} shares its counter by a grant that can end, as a temporary copy or a grantee's
+     * copy does with its source. Only the uses of a table's generator are checked against that grant, not those of a stored sequence.
      */
-    SequenceDefinition separateSequence(SequenceDefinition sequence) {
-        SequenceDefinition.Options options = sequence.options();
-        List<Use> uses = listUses(options.counterId()).stream()
+    static boolean isSharedByGrant(SequenceDefinition sequence, SchemaCatalog catalog) {
+        if (SystemCatalog.isTemporarySchema(sequence.schemaName())) {
+            return isShared(sequence, catalog);
+        }
+        List<Use> uses = USES_BY_CATALOG
+                .getUnchecked(catalog)
+                .get(sequence.options().counterId())
+                .stream()
                 .filter(use -> !SystemCatalog.isTemporarySchema(use.table.schemaName()))
                 .toList();
         return uses.stream()
                 .filter(use -> sequence.isOwnedByTable(use.table.id()) && !use.identity.trusted())
-                .filter(use -> uses.stream()
+                .anyMatch(use -> uses.stream()
                         .anyMatch(other -> (!other.identity.trusted() || use.identity.sourceTableId() != 0)
-                                && !checker.haveSameOwner(other.table, use.table)))
-                .findFirst()
-                .map(use -> forkGenerator(use.identity, sequence.id()))
-                .map(fork -> sequence.withOptions(
-                        new SequenceDefinition.Options(
-                                options.type(),
-                                fork.counterId(),
-                                options.start(),
-                                fork.restart(),
-                                options.increment(),
-                                options.minValue(),
-                                options.maxValue()),
-                        sequence.owningColumn()))
-                .orElse(sequence);
+                                && !findOwner(other.table, catalog).equals(findOwner(use.table, catalog))));
+    }
+
+    private static Optional<String> findOwner(TableDefinition table, SchemaCatalog catalog) {
+        return Optional.ofNullable(catalog.getAccessLists().get(new AccessKey.Relation(table.id())))
+                .map(AccessList::owner);
     }
 
     private List<Use> listSourceUses(long counterId) {
