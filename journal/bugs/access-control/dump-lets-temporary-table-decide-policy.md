@@ -8,6 +8,6 @@
 
 **Fix.** The path ends with `pg_temp`, and a `RETURN` or `BEGIN ATOMIC` body is dumped as such. `ImplicitOptions` follows calls through views and other functions. A string function gets its path if a policy or granted view reaches it, or if any stored definition does and its body may name an object.
 
-**Cost.** After a restore, a direct call of such a function uses its creator's path too, and PostgreSQL does not inline it.
+**Cost.** In PostgreSQL, [a direct call](../tools/dump-changes-direct-call.md) of such a function uses its creator's path too, and is not inlined.
 
 **Test.** `DumpTest.policiesIgnoreTemporaryTablesAndLaterColumns`, `viewsAndIndirectCallsIgnoreTemporaryTables` and `storedExpressionsKeepTheSearchPathsOfTheirFunctions`.

@@ -31,6 +31,9 @@ public record FunctionDefinition(
         Map<Integer, String> comments,
         @Nullable Resolution resolution)
         implements UserObject {
+    /** In SET search_path, it restricts the path to calls by stored definitions. PostgreSQL skips it as a missing schema, and reserves its name. */
+    public static final String CALLER_PATH_MARKER = "pg_wharf_caller_path";
+
     /**
      * What the names of a body mean. Earlier releases ignore it.
      *

@@ -21,6 +21,16 @@ public final class ObjectReferences {
         return "\"" + ID_PREFIX + id + "\".\"" + name.replace("\"", "\"\"") + "\"";
     }
 
+    /** Returns the value of a {@code regtype} literal for the type {@code id}, or for its array. */
+    public static String formatTypeLiteral(long id, boolean isArray) {
+        return formatReference(id, "type") + (isArray ? "[]" : "");
+    }
+
+    /** Returns {@code sql} without the references in its {@code regtype} literals, which use no value of their types. */
+    public static String removeTypeLiterals(String sql) {
+        return sql.replace("'\"" + ID_PREFIX, "'");
+    }
+
     /** The inverse of {@link #findId}. */
     public static List<String> listNameParts(TypeDefinition type) {
         return List.of(ID_PREFIX + type.id(), type.name());
@@ -41,7 +51,9 @@ public final class ObjectReferences {
                         .matcher(sql)
                         .replaceAll(match -> Matcher.quoteReplacement(
                                 catalog.findRelation(parseId(match)).orElse(null) instanceof UserObject object
-                                        ? formatName.apply(object)
+                                        ? sql.startsWith("'", match.start() - 1)
+                                                ? formatName.apply(object).replace("'", "''")
+                                                : formatName.apply(object)
                                         : match.group()));
     }
 

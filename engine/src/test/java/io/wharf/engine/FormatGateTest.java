@@ -121,6 +121,10 @@ class FormatGateTest {
                 "CREATE TABLE passed AS SELECT item.a FROM t LEFT JOIN amounts ON false, LATERAL (SELECT amount AS a) item",
                 "CREATE VIEW grouped AS SELECT count_rows(n) FROM t GROUP BY count_rows(n)",
                 "CREATE VIEW shifted AS SELECT count_rows(n + 1) FROM t GROUP BY n + 1",
+                "CREATE VIEW sorted AS SELECT DISTINCT count_rows(n) + 1 FROM t ORDER BY count_rows(n) + 1",
+                "CREATE VIEW firsts AS SELECT DISTINCT ON (count_rows(n)) s FROM t ORDER BY count_rows(n), s",
+                "CREATE VIEW maxima AS SELECT DISTINCT max(count_rows(n)) FROM t ORDER BY max(count_rows(n))",
+                "CREATE VIEW listed AS SELECT array_agg(DISTINCT count_rows(n) ORDER BY count_rows(n)) FROM t",
                 "CREATE VIEW summed AS SELECT sum_value(n) FROM t",
                 "CREATE FUNCTION describe_one() RETURNS text RETURN describe_value(1)");
         try (TestCluster cluster = new TestCluster(
@@ -143,6 +147,9 @@ class FormatGateTest {
                         CREATE TABLE repeated AS WITH w AS (SELECT amount, s FROM amounts LEFT JOIN t ON false) TABLE w UNION ALL TABLE w;
                         CREATE FUNCTION count_rows(minimum numeric) RETURNS bigint STABLE RETURN (SELECT count(*) FROM t WHERE n > minimum);
                         CREATE VIEW counted AS SELECT count_rows(n) AS of_key, count_rows(max(n)) AS of_aggregate FROM t GROUP BY n;
+                        CREATE VIEW ordered AS SELECT count_rows(n) FROM t ORDER BY count_rows(n);
+                        CREATE VIEW numbered AS SELECT DISTINCT count_rows(n) FROM t ORDER BY 1;
+                        CREATE VIEW smallest AS SELECT DISTINCT ON (s) count_rows(n) FROM t ORDER BY s, count_rows(n);
                         CREATE FUNCTION sum_value(value numeric) RETURNS numeric LANGUAGE sql STABLE AS 'SELECT sum(value) FROM t';
                         CREATE FUNCTION describe_value(int) RETURNS text RETURN 'int';
                         CREATE FUNCTION describe_value(amount) RETURNS text RETURN 'amount'""");

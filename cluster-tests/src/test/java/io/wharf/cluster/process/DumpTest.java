@@ -267,6 +267,84 @@ class DumpTest {
     }
 
     @Test
+    void directCallKeepsTheCallersSearchPathInWharf() {
+        assertDirectCallUsesCallerPath(wharfSource);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "rows of the direct call and of the view")
+    void directCallKeepsTheCallersSearchPathInPostgres() {
+        assertDirectCallUsesCallerPath(postgresSource);
+    }
+
+    private static void assertDirectCallUsesCallerPath(Target server) {
+        Target source = wharfSource.createDatabase();
+        source.runClient("psql", "-Xc", """
+                CREATE TABLE orders AS SELECT 1 AS id; CREATE SCHEMA tenant; CREATE TABLE tenant.orders AS VALUES (7), (8);
+                CREATE FUNCTION count_orders() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM orders';
+                CREATE FUNCTION count_public() RETURNS bigint LANGUAGE sql STABLE SET search_path = public AS 'SELECT count(*) FROM orders';
+                CREATE VIEW summary AS SELECT count_orders() AS total, count_public() AS public_total""");
+        Target copy = copyDatabase(copyDatabase(source, wharfSource, "plain", ""), server, "plain", "");
+        assertThat(copy.runClient(
+                        "psql",
+                        "-XAtqc",
+                        "SET search_path = tenant, public; SELECT count_orders(), total, count_public() FROM summary"))
+                .as("rows of the direct call and of the view")
+                .isEqualTo("2|1|1\n");
+    }
+
+    @Test
+    void objectLiteralsKeepTheirObjects() {
+        assertRestoredAnswer(
+                """
+                CREATE SCHEMA z; SET search_path = z; CREATE TYPE mood AS ENUM ('a', 'b'); CREATE TABLE facts (id int);
+                CREATE VIEW public.labels AS SELECT count(*) FROM pg_enum WHERE enumtypid = 'mood'::regtype;
+                CREATE FUNCTION public.name_objects() RETURNS text RETURN 'mood[]'::regtype::text || 'facts'::regclass::text;
+                CREATE TABLE public.kinds (kind text DEFAULT CAST('mood' AS regtype)::text);
+                ALTER TYPE mood RENAME TO "it's"; ALTER TABLE facts RENAME TO events""",
+                "INSERT INTO kinds DEFAULT VALUES; SET search_path = z, public; SELECT count, name_objects() LIKE '%it''s_[]%events', kind FROM labels, kinds",
+                "2|t|z.\"it's\"");
+    }
+
+    @Test
+    void wholeRowOfAGroupedViewHasAddedColumns() {
+        assertRestoredAnswer(
+                """
+                CREATE TABLE items (id int PRIMARY KEY, weight int); INSERT INTO items VALUES (1, 2);
+                CREATE VIEW grouped AS SELECT items.id, to_jsonb(items) AS item, count(*) FROM items GROUP BY items.id;
+                CREATE VIEW starred AS SELECT i.*, to_jsonb(i) AS item FROM items i GROUP BY id;
+                ALTER TABLE items ADD size int DEFAULT 3""", "SELECT grouped.item ->> 'size', starred.item ->> 'size' FROM grouped, starred", "3|3");
+    }
+
+    @Test
+    void wholeRowBesideAStarHasTheCurrentColumns() {
+        assertRestoredAnswer("""
+                CREATE TABLE items (id int, weight int); INSERT INTO items VALUES (1, 2);
+                CREATE VIEW starred AS SELECT *, to_jsonb(items) AS item FROM items;
+                ALTER TABLE items ADD size int DEFAULT 3; ALTER TABLE items RENAME weight TO mass""", "SELECT weight, item ->> 'mass', item ->> 'size' FROM starred", "2|2|3");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "relation \"public.facts\" does not exist")
+    void regclassLiteralOfADefaultFollowsItsTable() {
+        assertRestoredAnswer(
+                """
+                CREATE TABLE facts (id int); CREATE TABLE changes (table_oid bigint DEFAULT 'facts'::regclass::bigint);
+                ALTER TABLE facts RENAME TO events""", "INSERT INTO changes DEFAULT VALUES RETURNING table_oid::oid::regclass::text", "events");
+    }
+
+    @Test
+    void viewDistinguishesTablesOfOneNameAfterAMove() {
+        assertRestoredAnswer("""
+                CREATE SCHEMA moved; CREATE SCHEMA sibling;
+                CREATE TABLE prices AS SELECT 3 AS net; CREATE TABLE sibling.prices AS SELECT 5 AS net;
+                CREATE TABLE costs AS SELECT 7 AS cost; CREATE TABLE sibling.costs AS SELECT 9 AS fee;
+                CREATE VIEW qualified AS SELECT public.prices.net * 2 AS doubled, sibling.prices.* FROM prices, sibling.prices;
+                CREATE VIEW unqualified AS SELECT * FROM costs, sibling.costs;
+                ALTER TABLE prices SET SCHEMA moved; ALTER TABLE sibling.costs RENAME TO fees""", "SELECT * FROM qualified, unqualified", "6|5|7|9");
+    }
+
+    @Test
     void grantedViewThatRemovesRowsRemainsASecurityBarrier() {
         assertRestoredAnswer("""
                 CREATE TABLE notes AS VALUES (1, '7'), (2, 'secret');
@@ -393,7 +471,7 @@ class DumpTest {
 
             assertThat(wharf.runClient("psql", "-XAtqc", """
     SET client_min_messages = warning;
-    ALTER TABLE visits_rest DROP CONSTRAINT visits_rest_pkey;
+    ALTER TABLE ONLY visits_rest DROP CONSTRAINT visits_rest_pkey;
     INSERT INTO visits VALUES (2, 'c') ON CONFLICT DO NOTHING;
     SELECT string_agg(code, '' ORDER BY id) FROM visits""")).isEqualTo("ab\n");
         }

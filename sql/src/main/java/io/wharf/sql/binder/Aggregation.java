@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -228,7 +230,9 @@ final class Aggregation {
         }
         String name = "?column?";
         for (Namespace.Relation relation : namespace.relations()) {
-            for (Field field : relation.fields()) {
+            // A whole-row reference in a view also has the columns that were added later.
+            for (Field field : Iterables.concat(
+                    Objects.requireNonNullElse(relation.rowTypeFields(), List.<Field>of()), relation.fields())) {
                 if (field.value().equals(column)) {
                     if (!relation.primaryKey().isEmpty()
                             && groupingSets.stream().allMatch(set -> set.containsAll(relation.primaryKey()))) {

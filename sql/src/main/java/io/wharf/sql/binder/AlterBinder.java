@@ -53,6 +53,11 @@ final class AlterBinder {
             RelationDefinition relation = context.getRelations().resolveTarget(alter.name(), alter.kind());
             DropBinder.checkKind(
                     relation, alter.kind() == ObjectKind.TABLE ? DropBinder.getKind(relation) : alter.kind());
+            if (relation instanceof TableDefinition table && table.isPartition()) {
+                alter.alterations()
+                        .forEach(alteration -> checkInheritedDrop(
+                                table, alteration, alter.name().followsOnly()));
+            }
             SequenceBinder sequences = new SequenceBinder(context);
             RelationDefinition altered = switch (alter.alterations().getFirst()) {
                 case SchemaSyntax.RenameRelation rename ->
@@ -80,6 +85,29 @@ final class AlterBinder {
         change = ForeignKeyChanges.completeChanges(
                 context, change, alter.alterations().stream().allMatch(AlterBinder::allowsCascade));
         return rewrite == null ? change : new Command.RewriteTable(change, rewrite);
+    }
+
+    /** A partition cannot drop a key or default of its table. {@code pg_restore --clean} tries that with ONLY, before it drops those of the table. */
+    private void checkInheritedDrop(TableDefinition partition, SchemaSyntax.Alteration alteration, boolean hasOnly) {
+        TableDefinition parent = catalog.getStorageTable(partition);
+        if (alteration instanceof SchemaSyntax.DropConstraint drop
+                && !hasOnly
+                && PartitionRows.inheritsKey(catalog, partition, drop.constraintName())) {
+            throw new WharfException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "cannot drop inherited constraint \"%s\" of relation \"%s\""
+                            .formatted(drop.constraintName(), partition.name()));
+        } else if (alteration instanceof SchemaSyntax.SetDefault set && set.defaultClause() == null) {
+            ColumnDefinition column = new TableBuilder(context, parent).getColumn(set.columnName());
+            if (column.defaultSql() == null && parent.findIdentity(column).isEmpty()) {
+                return;
+            } else if (!hasOnly || PartitionChanges.hasDefaultWithoutSequence(column)) {
+                throw WharfException.createUnsupported("dropping the default of a partition")
+                        .withHint("Alter the partitioned table.");
+            }
+            notices.add("the default of column \"%s\" is inherited from table \"%s\", skipping"
+                    .formatted(column.name(), parent.name()));
+        }
     }
 
     /** Returns the changes that drop {@code columnNames} of {@code table}, and their dependents, for the CASCADE of another statement. */

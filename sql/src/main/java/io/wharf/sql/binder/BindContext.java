@@ -57,6 +57,8 @@ final class BindContext {
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, List<Expression>> inlinedArguments = new IdentityHashMap<>(0);
+    private int repeatedCallCount;
+    private @Nullable FunctionDefinition replacedFunction;
     private int groupingSetDepth;
     private boolean trustsDeclaredVolatility;
     private @Nullable Map<Integer, String> qualifiedParameters;
@@ -468,6 +470,31 @@ final class BindContext {
     /** Returns the arguments of {@link #recordInlinedCall}, if {@code value} has a subquery. */
     List<Expression> getInlinedArguments(Expression value) {
         return inlinedArguments.getOrDefault(value, List.of());
+    }
+
+    /** Records that the call of a function with a subquery has been bound as an earlier, equivalent one. */
+    void recordRepeatedCall() {
+        repeatedCallCount++;
+    }
+
+    int getRepeatedCallCount() {
+        return repeatedCallCount;
+    }
+
+    /** Makes later calls expand {@code function}, instead of the one with its id in the catalog. */
+    void setReplacedFunction(@Nullable FunctionDefinition function) {
+        replacedFunction = function;
+    }
+
+    /** Returns the overloads of {@code name} in the current text. */
+    List<FunctionDefinition> listFunctions(QualifiedName name) {
+        FunctionDefinition replacement = replacedFunction;
+        List<FunctionDefinition> functions = getObjectNames().listFunctions(name.parts());
+        return replacement == null
+                ? functions
+                : functions.stream()
+                        .map(function -> function.id() == replacement.id() ? replacement : function)
+                        .toList();
     }
 
     /** Runs {@code binder} without expanding the functions that are declared IMMUTABLE. Its result serves only to test the volatility. */

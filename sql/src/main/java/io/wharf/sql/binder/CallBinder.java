@@ -305,7 +305,11 @@ final class CallBinder {
                         && call.arguments().getFirst() instanceof ExpressionSyntax.Row row
                 ? List.of(encodeRow(argumentBinder.bindAll(row.fields())))
                 : argumentBinder.getWholeRows().bindArguments(name, call.arguments());
+        int repeatedCallCount = context.getRepeatedCallCount();
         List<SortExpression> orderBy = argumentBinder.bindSortItems(modifiers.orderBy());
+        if (modifiers.distinct() && context.getRepeatedCallCount() > repeatedCallCount) {
+            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.DISTINCT_FUNCTION_CALL);
+        }
         if (modifiers.withinGroup()) {
             orderBy.forEach(key -> arguments.add(key.expression()));
         }

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.CatalogType;
+import io.wharf.data.ObjectReferences;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
@@ -241,8 +242,43 @@ final class CatalogCalls {
                 && !isOidText(literal.value())
                 && !context.isInStoredText()) {
             requireObject(cast.typeName(), literal.value());
+            recordObjectLiteral(cast.typeName(), literal.value(), literal.offset());
         }
         return applyAliasType(convertToOid(operand, cast.typeName()), cast.typeName());
+    }
+
+    /** Makes the literal {@code text} at {@code offset} of a new definition independent of the reader's search path. */
+    private void recordObjectLiteral(String typeName, String text, int offset) {
+        ZonedLiterals literals =
+                context.getZonedLiterals().isRecording() ? context.getZonedLiterals() : context.findBodyNames();
+        if (literals == null) {
+            return;
+        }
+        if (typeName.equals("regtype")) {
+            new UserObjectNames(context.getEnvironment().catalog(), context.getSearchPath())
+                    .findElementType(text)
+                    .ifPresent(type -> {
+                        context.getRelations().recordSchemaUsage(type);
+                        literals.recordValue(
+                                offset,
+                                ObjectReferences.formatTypeLiteral(
+                                        type.id(), Parser.parseTypeName(text).elementType() != null));
+                    });
+        } else if (typeName.equals("regclass")
+                && !context.isInFunction()
+                && FunctionCalls.DEFINITION_CLAUSE_NAMES.contains(
+                        binder.getClause().name())) {
+            // These texts have no list of dependencies. SequenceReferences replaces the names of sequences.
+            context.getRelations()
+                    .findRelation(Parser.parseName(text))
+                    .filter(relation -> !(relation instanceof SequenceDefinition)
+                            && !SystemCatalog.isSystemSchema(relation.schemaName())
+                            && !SystemCatalog.isTemporarySchema(relation.schemaName()))
+                    .ifPresent(relation -> literals.recordValue(
+                            offset,
+                            ViewDependencies.formatName(
+                                    new QualifiedName(List.of(relation.schemaName(), relation.name()), offset))));
+        }
     }
 
     private static boolean isOidText(String text) {

@@ -157,6 +157,8 @@ final class CloneBinder {
         PastTable table = context.getPastTables().resolveTable(syntax);
         new TablePolicies(context, table.definition()).requireAllRows(commandName);
         checkUserTypes(table, commandName);
+        new VirtualColumns(context)
+                .checkPastValues(table.definition(), context.getPastTables().getCatalog(table), commandName);
         return table;
     }
 

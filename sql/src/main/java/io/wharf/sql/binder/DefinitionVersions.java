@@ -31,6 +31,7 @@ final class DefinitionVersions {
         NULL_IN_DOMAIN(6, "a column of a NOT NULL domain from a query with an outer join"),
         HOST_BESIDE_CIDR(6, "a comparison of a cidr with an untyped host address"),
         GROUPED_FUNCTION_CALL(6, "a grouped call of a function that has a subquery or FROM"),
+        DISTINCT_FUNCTION_CALL(6, "DISTINCT with a repeated call of a function that has a subquery or FROM"),
         PARAMETER_AGGREGATE(6, "a call that passes a column to a function that aggregates only its parameters"),
         DOMAIN_OVERLOAD(6, "a function body that chooses among overloads with a domain");
 

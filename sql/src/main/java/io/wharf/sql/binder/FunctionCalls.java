@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Expands the calls of functions in the language SQL. */
 final class FunctionCalls {
     /** The clauses that are also bound for writes that no user's privileges govern, so that they must not read tables. */
-    private static final Set<String> DEFINITION_CLAUSE_NAMES =
+    static final Set<String> DEFINITION_CLAUSE_NAMES =
             Set.of("check constraints", "DEFAULT expressions", GeneratedColumns.CLAUSE_NAME);
 
     /** The built-in functions that are newer than the first release with SQL functions. In a body of that release, such a name meant a user's function. */
@@ -99,8 +101,7 @@ final class FunctionCalls {
     /** Returns null if {@code call} is not one of a user's function. */
     @Nullable
     Match findMatch(ExpressionSyntax.FunctionCall call) {
-        List<FunctionDefinition> overloads =
-                context.getObjectNames().listFunctions(call.name().parts());
+        List<FunctionDefinition> overloads = context.listFunctions(call.name());
         if (overloads.isEmpty() || call.modifiers() != null) {
             return null;
         }
@@ -215,7 +216,11 @@ final class FunctionCalls {
                 && match.function().attributes().contains(FunctionDefinition.Attribute.IMMUTABLE)) {
             return createOpaqueCall(match.function(), arguments);
         } else if (volatileIndexes.length == 0) {
-            Expression value = binder.internSubquery(() -> bindValue(match.function(), arguments));
+            Supplier<Expression> body = Suppliers.memoize(() -> bindValue(match.function(), arguments));
+            Expression value = binder.internSubquery(body);
+            if (!value.equals(body.get())) {
+                context.recordRepeatedCall();
+            }
             context.recordInlinedCall(value, arguments);
             return value;
         }

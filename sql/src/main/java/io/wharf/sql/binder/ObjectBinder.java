@@ -232,8 +232,13 @@ final class ObjectBinder {
     private void requireUnused(TypeDefinition type, String actionName) {
         if (catalog.getRelations().stream()
                 .anyMatch(relation -> !(relation instanceof FunctionDefinition)
-                        && (ObjectReferences.listIds(relation).contains(type.id())
-                                || ObjectReferences.streamPolicyTexts(catalog, relation)
+                        && (ObjectReferences.streamColumns(relation)
+                                        .anyMatch(column -> column.domainId() == type.id()
+                                                || column.type().getEnumId() == type.id())
+                                || Stream.concat(
+                                                ObjectReferences.streamTexts(relation),
+                                                ObjectReferences.streamPolicyTexts(catalog, relation))
+                                        .map(ObjectReferences::removeTypeLiterals)
                                         .flatMap(ObjectReferences::streamIds)
                                         .anyMatch(id -> id == type.id())))) {
             throw WharfException.createUnsupported(actionName + " of a type that is in use")
@@ -362,13 +367,15 @@ final class ObjectBinder {
                                 instanceof FunctionDefinition existing
                 ? existing
                 : null;
+        boolean overridesCallerPath =
+                create.searchPath() != null && !create.searchPath().contains(FunctionDefinition.CALLER_PATH_MARKER);
         FunctionDefinition function = new FunctionDefinition(
                 replaced == null ? GeneratedIds.generateId() : replaced.id(),
                 schemaName,
                 name,
                 parameters,
                 defineParameters(create.results()),
-                create.searchPath() == null
+                !overridesCallerPath
                         ? create.attributes()
                         : Set.copyOf(
                                 Sets.union(create.attributes(), Set.of(FunctionDefinition.Attribute.STANDARD_BODY))),
@@ -378,6 +385,7 @@ final class ObjectBinder {
                         : create.searchPath().stream()
                                 .filter(schema -> !schema.isEmpty()
                                         && !schema.equals("pg_temp")
+                                        && !schema.equals(FunctionDefinition.CALLER_PATH_MARKER)
                                         && !SystemCatalog.isTemporarySchema(schema))
                                 .toList(),
                 replaced == null ? Map.of() : replaced.comments(),
@@ -387,7 +395,7 @@ final class ObjectBinder {
             FunctionBodies bodies = new FunctionBodies(context);
             function = bodies.resolveNewBody(function.withBodySql(zonedSql));
             bodies.recordSchemaUsage(function);
-        } else if (create.searchPath() != null) {
+        } else if (overridesCallerPath) {
             function = function.withResolution(FunctionDefinition.Resolution.AT_CALL);
         }
         if (replaced == null) {
@@ -405,7 +413,7 @@ final class ObjectBinder {
                         "cannot change the name or remove the default of parameter \"%s\"".formatted(before.name()));
             }
         });
-        return createCommand("CREATE FUNCTION", new SchemaChange.AlterRelation(function));
+        return new VirtualColumns(context).replaceFunction(function, "CREATE FUNCTION");
     }
 
     /** Leaves out the schemas that a caller could supply. A dump is restored with an empty search path. */

@@ -173,7 +173,7 @@ final class PartitionChanges {
                 .toList();
     }
 
-    private static boolean hasDefaultWithoutSequence(ColumnDefinition column) {
+    static boolean hasDefaultWithoutSequence(ColumnDefinition column) {
         return column.defaultSql() != null && SequenceReferences.listIds(column).isEmpty();
     }
 

@@ -57,6 +57,7 @@ final class RelationResolver {
     private int scanCount;
     private boolean hasFalliblePolicy;
     private Consumer<TableSyntax.NamedTable> referenceListener = _ -> {};
+    private Consumer<String> wholeRowListener = _ -> {};
     private BiConsumer<ExpressionSyntax.Star, Scope> starListener = (_, _) -> {};
 
     RelationResolver(BindContext context, BindEnvironment environment) {
@@ -195,6 +196,8 @@ final class RelationResolver {
         if (!context.isInStoredText() && (relation == null || !SystemCatalog.isSystemSchema(relation.schemaName()))) {
             if (!context.isInFunction()) {
                 dependencies.recordLiteral(name, relation);
+            } else if (relation != null && context.findBodyNames() != null) {
+                dependencies.recordScan(name, relation, List.of());
             }
             String schemaName = findSchemaName(name);
             if (schemaName != null && !SystemCatalog.isSystemSchema(schemaName)) {
@@ -281,12 +284,18 @@ final class RelationResolver {
         return findTarget(name, kind).orElseGet(() -> resolveRelation(name));
     }
 
-    /** Expands {@code view}, and passes to {@code listener} each FROM item of its own text that names a relation, and to {@code starConsumer} each star. */
+    /** Expands {@code view}, and passes to {@code listener} each FROM item of its own text that names a relation, to {@code starConsumer} each star, and to {@code wholeRowConsumer} each whole-row reference. */
     BoundQuery inspectView(
             ViewDefinition view,
             Scope outer,
             Consumer<TableSyntax.NamedTable> listener,
-            BiConsumer<ExpressionSyntax.Star, Scope> starConsumer) {
+            BiConsumer<ExpressionSyntax.Star, Scope> starConsumer,
+            Consumer<String> wholeRowConsumer) {
+        wholeRowListener = itemName -> {
+            if (view.equals(expandedView)) {
+                wholeRowConsumer.accept(itemName);
+            }
+        };
         starListener = (star, scope) -> {
             if (view.equals(expandedView)) {
                 starConsumer.accept(star, scope);
@@ -298,6 +307,11 @@ final class RelationResolver {
             }
         };
         return expandView(view, outer);
+    }
+
+    /** Records a whole-row reference to the FROM item {@code itemName}. */
+    void recordWholeRow(String itemName) {
+        wholeRowListener.accept(itemName);
     }
 
     void recordStar(ExpressionSyntax.Star star, Scope scope) {

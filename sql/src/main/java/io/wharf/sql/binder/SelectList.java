@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +35,9 @@ final class SelectList {
     private final List<Expression> expressions;
     private final List<SortIndex> orderBy = new ArrayList<>();
     private final Map<Symbol, Expression> firstCalls = new HashMap<>(0);
+    /** For each key of ORDER BY and then DISTINCT ON, its index in a release that matches no calls with subqueries. An unmatched one is negative. */
+    private final List<Integer> legacyKeyIndexes = new ArrayList<>();
+
     private @Nullable List<Integer> distinctOn;
 
     SelectList(BindContext context, List<Field> fields) {
@@ -102,6 +106,7 @@ final class SelectList {
     }
 
     private int addKey(ExpressionSyntax syntax, ExpressionBinder binder, String clauseName, boolean ordered) {
+        int repeatedCallCount = context.getRepeatedCallCount();
         int index = findOutputIndex(syntax, clauseName);
         Expression key =
                 index < 0 ? binder.bindTyped(syntax) : new CatalogCalls(binder).findResultOid(expressions.get(index));
@@ -116,6 +121,7 @@ final class SelectList {
             }
         }
         Comparisons.checkComparable(resolveType(index).type(), ordered);
+        legacyKeyIndexes.add(context.getRepeatedCallCount() > repeatedCallCount ? -1 - legacyKeyIndexes.size() : index);
         return index;
     }
 
@@ -141,16 +147,26 @@ final class SelectList {
             IntStream.range(0, names.size())
                     .forEach(index ->
                             Comparisons.checkComparable(resolveType(index).type(), false));
-        } else if (!orderBy.stream()
-                .map(SortIndex::index)
-                .distinct()
-                .limit(indexes.size())
-                .allMatch(indexes::contains)) {
+        } else if (!startsWithKeys(Lists.transform(orderBy, SortIndex::index), indexes)) {
             throw context.createError(
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
                     keys.getFirst().offset());
         }
+        List<Integer> legacySortIndexes = legacyKeyIndexes.subList(0, orderBy.size());
+        if (keys.isEmpty()
+                ? legacySortIndexes.stream().anyMatch(index -> index < 0)
+                : !startsWithKeys(
+                        legacySortIndexes, legacyKeyIndexes.subList(orderBy.size(), legacyKeyIndexes.size()))) {
+            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.DISTINCT_FUNCTION_CALL);
+        }
+    }
+
+    private static boolean startsWithKeys(List<Integer> sortIndexes, List<Integer> keyIndexes) {
+        return sortIndexes.stream()
+                .distinct()
+                .limit(Set.copyOf(keyIndexes).size())
+                .allMatch(keyIndexes::contains);
     }
 
     /**

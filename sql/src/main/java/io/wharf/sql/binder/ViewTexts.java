@@ -15,6 +15,7 @@ import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.Keywords;
+import io.wharf.sql.parser.LiteralReplacement;
 import io.wharf.sql.parser.ObjectCalls;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.RelationRenaming;
@@ -22,6 +23,7 @@ import io.wharf.sql.system.ObjectNames;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -44,6 +47,7 @@ public final class ViewTexts {
 
     private final Set<TableSyntax.NamedTable> references = new HashSet<>();
 
+    private final Set<String> wholeRowNames = new HashSet<>();
     private final Set<String> newAliases = new HashSet<>();
     private final Map<ExpressionSyntax.Star, Scope> scopesByStar = new HashMap<>();
     private final Set<Integer> replacedAliasOffsets = new HashSet<>();
@@ -176,7 +180,8 @@ public final class ViewTexts {
     }
 
     private String editText() {
-        BoundQuery original = createResolver().inspectView(view, outer, references::add, scopesByStar::put);
+        BoundQuery original =
+                createResolver().inspectView(view, outer, references::add, scopesByStar::put, wholeRowNames::add);
         boolean restoresColumns =
                 view.dependencies().stream().anyMatch(this::hasChangedColumns) && !bindsToCurrentColumns();
         Map<Integer, String> textsByOffset = new HashMap<>();
@@ -185,6 +190,13 @@ public final class ViewTexts {
                     .map(dependency -> formatReference(reference, dependency, restoresColumns))
                     .filter(text -> !text.equals(ViewDependencies.formatName(reference.name())))
                     .ifPresent(text -> textsByOffset.put(reference.name().offset(), text));
+        }
+        Optional<ViewDefinition> aliased = newAliases.stream()
+                .sorted()
+                .flatMap(name -> addDistinctAliases(name, restoresColumns).stream())
+                .findFirst();
+        if (aliased.isPresent()) {
+            return new ViewTexts(aliased.get(), outer, environment).editText();
         }
         scopesByStar.forEach((star, scope) -> {
             List<Namespace.Relation> relations = star.qualifier().isEmpty()
@@ -209,6 +221,54 @@ public final class ViewTexts {
                                 Keywords.quoteIdentifier(view.name()));
     }
 
+    /** Returns the view with an alias for each FROM item called {@code name}, if only their former schemas distinguish them. */
+    private Optional<ViewDefinition> addDistinctAliases(String name, boolean restoresColumns) {
+        Map<QualifiedName, ViewDefinition.Dependency> dependenciesByItem =
+                new TreeMap<>(Comparator.comparingInt(QualifiedName::offset));
+        references.stream()
+                .filter(reference -> reference.alias() == null
+                        && reference.name().getLastPart().equals(name))
+                .forEach(reference -> ViewDependencies.findDependency(view.dependencies(), reference.name())
+                        .ifPresent(dependency -> dependenciesByItem.put(reference.name(), dependency)));
+        List<Long> relationIds = dependenciesByItem.values().stream()
+                .map(ViewDefinition.Dependency::relationId)
+                .distinct()
+                .toList();
+        List<QualifiedName> columns = RelationRenaming.listQualifiedColumns(view.querySql(), name);
+        if (relationIds.size() < 2
+                || (columns.isEmpty()
+                        && dependenciesByItem.values().stream()
+                                .allMatch(dependency ->
+                                        getRelation(dependency).name().equals(name)
+                                                && !(restoresColumns && hasChangedColumns(dependency))))) {
+            return Optional.empty();
+        }
+        Map<Integer, String> textsByOffset = new HashMap<>();
+        Map<String, String> aliasesBySchema = new HashMap<>();
+        dependenciesByItem.forEach((item, dependency) -> {
+            String alias = Keywords.quoteIdentifier(ObjectNames.generateName(
+                    name,
+                    "",
+                    (relationIds.indexOf(dependency.relationId()) + 1) + "_",
+                    view.querySql().toLowerCase(Locale.ROOT)::contains));
+            textsByOffset.put(item.offset(), ViewDependencies.formatName(item) + " AS " + alias);
+            aliasesBySchema.put(Objects.requireNonNullElse(item.getQualifier(), Namespace.UNKNOWN_SCHEMA), alias);
+        });
+        for (QualifiedName column : columns) {
+            String alias = aliasesBySchema.getOrDefault(
+                    column.parts().getFirst(), aliasesBySchema.get(Namespace.UNKNOWN_SCHEMA));
+            String columnName = column.getLastPart();
+            if (alias != null) {
+                textsByOffset.put(
+                        column.offset(),
+                        columnName.equals("*") ? alias : alias + "." + Keywords.quoteIdentifier(columnName));
+            }
+        }
+        return Optional.of(replaceQuery(
+                        view, LiteralReplacement.replaceLiterals(view.querySql(), _ -> null, textsByOffset::get)))
+                .filter(edited -> isEquivalent(view, edited));
+    }
+
     /** Returns whether the text has the same meaning if it sees the columns that its relations have now. */
     private boolean bindsToCurrentColumns() {
         List<ViewDefinition.Dependency> dependencies = view.dependencies().stream()
@@ -226,8 +286,11 @@ public final class ViewTexts {
         RelationDefinition relation = getRelation(dependency);
         String sql = formatCurrentName(reference.name(), relation);
         if (restoresColumns && hasChangedColumns(dependency)) {
-            if (relation instanceof TableDefinition table
-                    && groupsByPrimaryKey(table)
+            if ((wholeRowNames.contains(
+                                    reference.alias() == null
+                                            ? reference.name().getLastPart()
+                                            : reference.alias().name())
+                            || (relation instanceof TableDefinition table && groupsByPrimaryKey(table)))
                     && scopesByStar.keySet().stream()
                             .noneMatch(star -> star.offset() == reference.name().offset())) {
                 return sql + formatColumnAliases(reference, dependency);
@@ -259,7 +322,7 @@ public final class ViewTexts {
                         .contains((relation.schemaName() + "." + relation.name() + ".").toLowerCase(Locale.ROOT));
     }
 
-    /** Unlike a subquery, column aliases keep the table's primary key visible to GROUP BY. */
+    /** Unlike a subquery, column aliases keep the table's primary key visible to GROUP BY, and its current columns to a whole-row reference. */
     private String formatColumnAliases(TableSyntax.NamedTable reference, ViewDefinition.Dependency dependency) {
         TableSyntax.Alias alias = Objects.requireNonNullElse(
                 reference.alias(), new TableSyntax.Alias(reference.name().getLastPart(), List.of()));

@@ -186,6 +186,7 @@ final class WholeRows {
 
     private List<Field> referenceFields(Namespace.Relation relation, int offset) {
         List<Field> rowTypeFields = relation.rowTypeFields();
+        binder.getContext().getRelations().recordWholeRow(relation.name());
         return (rowTypeFields == null ? relation.fields() : rowTypeFields)
                 .stream()
                         .map(field -> new Field(

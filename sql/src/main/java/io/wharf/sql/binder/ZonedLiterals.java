@@ -55,6 +55,11 @@ final class ZonedLiterals {
         namesByOffset.put(name.offset(), ObjectReferences.formatReference(object.id(), name.getLastPart()));
     }
 
+    /** Records that the stored text has {@code value} in the string literal at {@code offset}. */
+    void recordValue(int offset, String value) {
+        textsByOffset.put(offset, value);
+    }
+
     void recordFoldedCast(SqlType source, SqlType target) {
         hasZoneDependentCast |= hasTimeZone(source) != hasTimeZone(target);
     }

@@ -1,5 +1,8 @@
 package io.wharf.sql.parser;
 
+import io.wharf.sql.ast.QualifiedName;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -54,6 +57,22 @@ public final class RelationRenaming {
             }
         }
         return result.append(sql, copiedOffset, sql.length()).toString();
+    }
+
+    /** Returns the column references and stars of {@code sql} that have a schema before {@code relationName}. */
+    public static List<QualifiedName> listQualifiedColumns(String sql, String relationName) {
+        List<QualifiedName> columns = new ArrayList<>();
+        for (TokenStream tokens = new TokenStream(sql); tokens.peek().kind() != TokenKind.END; ) {
+            Token token = tokens.next();
+            if (token.isLabel()
+                    && tokens.isAt(".")
+                    && tokens.peek(1).text().equals(relationName)
+                    && tokens.peek(2).matches(".")) {
+                columns.add(new QualifiedName(
+                        List.of(token.text(), relationName, tokens.peek(3).text()), token.offset()));
+            }
+        }
+        return columns;
     }
 
     private static boolean isAtRegclassCast(TokenStream tokens) {

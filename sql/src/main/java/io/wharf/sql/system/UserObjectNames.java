@@ -6,7 +6,6 @@ import io.wharf.data.FunctionDefinition;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
-import io.wharf.data.SqlType;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.sql.function.TypeNameFunctions;
@@ -137,11 +136,16 @@ public record UserObjectNames(SchemaCatalog catalog, List<String> searchPath) {
     }
 
     public Optional<Long> findTypeOid(String typeName) {
+        return findElementType(typeName)
+                .map(type -> UserObject.computeOid(type.id())
+                        + (Parser.parseTypeName(typeName).elementType() == null ? 0L : 1L));
+    }
+
+    /** Returns the enum or domain that {@code typeName} names, or whose array it names. */
+    public Optional<TypeDefinition> findElementType(String typeName) {
         try {
-            SqlType parsed = Parser.parseTypeName(typeName);
-            return Optional.ofNullable(parsed.findScalarName())
-                    .flatMap(name -> findType(name.parts()))
-                    .map(type -> UserObject.computeOid(type.id()) + (parsed.elementType() == null ? 0L : 1L));
+            return Optional.ofNullable(Parser.parseTypeName(typeName).findScalarName())
+                    .flatMap(name -> findType(name.parts()));
         } catch (WharfException _) {
             return Optional.empty();
         }

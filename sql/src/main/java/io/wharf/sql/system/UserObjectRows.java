@@ -142,6 +142,9 @@ record UserObjectRows(
             // them.
             List<String> schemaNames = new ArrayList<>(function.searchPath());
             schemaNames.add(SystemCatalog.TEMPORARY_SCHEMA_ALIAS);
+            if (!attributes.contains(Attribute.STANDARD_BODY)) {
+                schemaNames.add(FunctionDefinition.CALLER_PATH_MARKER);
+            }
             row.put(
                     "proconfig",
                     List.of("search_path="
