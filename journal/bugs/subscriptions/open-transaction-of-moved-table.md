@@ -11,9 +11,11 @@ Each of them begins a stream of its own. Before 18, no stream can send one that 
 
 Probing past each later transaction with pgoutput was rejected: it takes about a dozen streams for each, and nothing tells when the last older one has ended.
 
-**Remaining limit:** The catalog shows no change of a publication that has been dropped since. The search therefore does not run for a move between two publications that are both gone.
-`Postgres17SubscriptionTest.keepsATransactionThatIsOpenWhileItsTableMovesBetweenTwoDroppedPublications` is expected to fail.
+The catalog shows no change of a publication that has been dropped since, so a move between two publications that are both gone still lost the transaction, on 17 and 18.
+If two are absent, `PublicationProbe.listDropPositions` now finds the first change for which a stream lacks each of them, from the context of its error or warning. The transactions that were open there also begin streams.
+That probe starts at the slot, or at the last passed switch if that is later, because the publication may be younger than the slot's position. The switch's position is an option of the definition, which earlier releases preserve.
 
-**Cost:** In that case only, the publisher needs the plugin and a free slot, and decodes the backlog into temporary files once for each range. Each older transaction adds a range. The slot does not advance until the switch has ended.
+**Cost:** In these cases only, the publisher needs the plugin and a free slot, and decodes the backlog into temporary files once for each range. Two absent publications add a probe each for each range. Each older transaction adds a range. The slot does not advance until the switch has ended.
 
-**Test:** `PublicationSwitchTest.keepsTransactionsThatAreOpenWhileTheirTableMovesFromADroppedPublication` and `appliesNoPartOfATransactionThatWritesBeforeAndAfterItsTableMoves`, on 17 and 18.
+**Test:** `PublicationSwitchTest.keepsTransactionsThatAreOpenWhileTheirTableMovesFromADroppedPublication` and `appliesNoPartOfATransactionThatWritesBeforeAndAfterItsTableMoves`, and `keepsATransactionThatIsOpenWhileItsTableMovesBetweenTwoDroppedPublications`, on 17 and 18.
+`waitsUntilThePublisherAllowsTheTestDecodingPlugin` removes the plugin from `output_plugin_libraries`. It showed that this refusal has code 42501, which now gives the same error as a missing library.

@@ -105,24 +105,4 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
                 SELECT regexp_count(pg_read_file('../server.log'), 'ERROR: +publication "intermediate" does not exist')""");
         assertThat(failureCount).as("the number of failed streams").isLessThan(transactionCount);
     }
-
-    @Test
-    @KnownIssue(failurePattern = "the rows of the publisher")
-    void keepsATransactionThatIsOpenWhileItsTableMovesBetweenTwoDroppedPublications() throws SQLException {
-        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
-        try (Connection older = postgres.connect(databaseName)) {
-            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
-            executeOnSource("ALTER PUBLICATION second ADD TABLE orders; DROP PUBLICATION changes");
-            executeOnSource("INSERT INTO markers VALUES (0)");
-            TestCluster.executeSql(older, "COMMIT");
-        }
-        insertOrders(2, 2);
-        alterSubscription("SET PUBLICATION second");
-        executeOnSource("CREATE PUBLICATION third FOR TABLE markers, orders");
-        alterSubscription("SET PUBLICATION third");
-        executeOnSource("DROP PUBLICATION second");
-        alterSubscription("ENABLE");
-
-        assertAllRowsApplied();
-    }
 }

@@ -1,6 +1,7 @@
 package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.cluster.harness.TestCluster;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -172,6 +174,59 @@ class PublicationSwitchTest extends SubscriptionTestBase {
             TestCluster.executeSql(target, "DROP TABLE orders; CREATE TABLE orders (id int)");
             alterSubscription("REFRESH PUBLICATION");
         }
+        assertAllRowsApplied();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void keepsATransactionThatIsOpenWhileItsTableMovesBetweenTwoDroppedPublications(
+            boolean refreshes, boolean hasEarlierSwitch) throws SQLException {
+        String oldName = hasEarlierSwitch ? "earlier" : "changes";
+        if (hasEarlierSwitch) {
+            insertOrders(3, 3);
+            executeOnSource("CREATE PUBLICATION earlier FOR TABLE markers, orders");
+            alterSubscription("SET PUBLICATION earlier");
+            executeOnSource("DROP PUBLICATION changes");
+        }
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
+            executeOnSource("ALTER PUBLICATION second ADD TABLE orders; DROP PUBLICATION " + oldName);
+            executeOnSource("INSERT INTO markers VALUES (0)");
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        insertOrders(2, 2);
+        alterSubscription("SET PUBLICATION second WITH (refresh = %s)".formatted(refreshes));
+        executeOnSource("CREATE PUBLICATION third FOR TABLE markers, orders");
+        alterSubscription("SET PUBLICATION third");
+        executeOnSource("DROP PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+    }
+
+    @Test
+    void waitsUntilThePublisherAllowsTheTestDecodingPlugin() throws SQLException {
+        assumeThat(readRows(source, "SELECT 1 FROM pg_settings WHERE name = 'output_plugin_libraries'"))
+                .isNotEmpty();
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        insertOrders(1, 1);
+        executeOnSource("ALTER PUBLICATION second ADD TABLE orders; DROP PUBLICATION changes");
+        alterSubscription("SET PUBLICATION second");
+        try {
+            executeOnSource("ALTER SYSTEM SET output_plugin_libraries = pgoutput");
+            executeOnSource("SELECT pg_reload_conf()");
+            await().atMost(TIMEOUT)
+                    .until(() ->
+                            readRows(source, "SHOW output_plugin_libraries").contains("pgoutput"));
+            alterSubscription("ENABLE");
+            awaitError("55000: the publisher needs the output plugin test_decoding");
+            assertThat(readRows(target, "TABLE orders")).isEmpty();
+        } finally {
+            executeOnSource("ALTER SYSTEM RESET output_plugin_libraries");
+            executeOnSource("SELECT pg_reload_conf()");
+        }
+
         assertAllRowsApplied();
     }
 

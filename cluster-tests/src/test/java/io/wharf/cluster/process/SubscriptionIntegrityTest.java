@@ -366,6 +366,84 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         awaitSameRows("SELECT id, tenant, md5(note) FROM orders WHERE tenant > 1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {";", "; COMMIT; BEGIN;"})
+    void checksNoRowThatCombinesALaterLargeValueWithEarlierColumns(String separator) throws Exception {
+        subscribeToFilteredOrders();
+        executeOnBoth("ALTER TABLE orders ADD size int DEFAULT 9000 CHECK (size = length(note))");
+        executeOnSource("BEGIN; UPDATE orders SET tenant = 2" + separator + "UPDATE orders SET tenant = 3" + separator
+                + "UPDATE orders SET note = note || 'z', size = size + 1; COMMIT");
+        alterSubscription("ENABLE");
+
+        awaitMarker();
+        awaitSameRows("SELECT id, tenant, size, md5(note) FROM orders");
+    }
+
+    @Test
+    void checksNoUpdateOfARowWithALaterLargeValue() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnBoth("ALTER TABLE orders ADD size int CHECK (size = length(note))");
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource("UPDATE orders SET size = 9000");
+        // The new description of the table separates the two updates into statements of their own.
+        executeOnSource("ALTER TABLE orders ALTER size SET DEFAULT 0");
+        executeOnSource("UPDATE orders SET note = note || 'z', size = size + 1");
+        alterSubscription("ENABLE");
+
+        awaitMarker();
+        awaitSameRows("SELECT id, size, md5(note) FROM orders");
+    }
+
+    @Test
+    void stopsAtALargeValueThatViolatesALocalCheck() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnTarget("ALTER TABLE orders ADD CONSTRAINT blocker CHECK (length(note) < 10)");
+        executeOnSource("UPDATE orders SET tenant = 2; INSERT INTO markers VALUES (0)");
+        alterSubscription("ENABLE");
+
+        awaitError("blocker");
+        assertThat(readRows(target, "TABLE markers")).doesNotContain("0");
+        executeOnTarget("ALTER TABLE orders DROP CONSTRAINT blocker");
+        awaitSameRows("SELECT id, md5(note) FROM orders");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DROP note, null", "RENAME note TO body, 9000", "RENAME id TO number, 9000"})
+    void appliesARowThatEntersTheRowFilterBeforeAColumnChanges(String action, String expectedLength) throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource("ALTER TABLE orders " + action);
+        alterSubscription("ENABLE");
+
+        awaitMarker();
+        assertThat(readRows(target, "SELECT length(note) FROM orders")).containsExactly(expectedLength, expectedLength);
+    }
+
+    @Test
+    void stopsIfALargeColumnMayHaveBeenRenamedOrDropped() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource("ALTER TABLE orders DROP note, ADD body text DEFAULT 'other'");
+        alterSubscription("ENABLE");
+
+        awaitError("no longer has that value");
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
+    }
+
+    @Test
+    void readsALargeValueWithColumnPrivileges() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource(
+                "CREATE ROLE %s LOGIN REPLICATION PASSWORD '%s'; GRANT SELECT (id, tenant, note) ON orders TO %1$s"
+                        .formatted(databaseName, postgres.getPassword()));
+        alterSubscription("CONNECTION '%s'"
+                .formatted(formatConnection().replace("user=" + PostgresServer.USER, "user=" + databaseName)));
+        executeOnSource("UPDATE orders SET tenant = 2");
+        alterSubscription("ENABLE");
+
+        awaitSameRows("SELECT id, md5(note) FROM orders WHERE tenant > 1");
+    }
+
     @Test
     void commitsNoLargeValueBeforeItsTransaction() throws Exception {
         subscribeToFilteredOrders();

@@ -47,7 +47,7 @@ abstract class SubscriptionTestBase {
     static PostgresServer startPublisher(String programDirectory) throws IOException {
         return PostgresServer.start(
                 Path.of(programDirectory),
-                Map.of("wal_level", "logical", "fsync", "off", "max_replication_slots", "60", "max_wal_senders", "60"));
+                Map.of("wal_level", "logical", "fsync", "off", "max_replication_slots", "99", "max_wal_senders", "60"));
     }
 
     @AfterAll

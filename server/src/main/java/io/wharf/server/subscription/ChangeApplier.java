@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Applies batches of changes in the open transaction of a session. */
 record ChangeApplier(
         LocalSession session, TableMapping mapping, PublisherCatalog publisher, FetchedValues fetchedValues) {
-    void applyChanges(List<ChangeDecoder.Message> messages) {
+    /** If {@code isolatesFetchedRows}, each row with fetched values has a statement and a savepoint of its own; see {@link #addFetchedRow}. */
+    void applyChanges(List<ChangeDecoder.Message> messages, boolean isolatesFetchedRows) {
         Map<Integer, TableChanges> changesByOid = new LinkedHashMap<>();
         for (ChangeDecoder.Message message : messages) {
             if (message instanceof ChangeDecoder.RowChange change) {
-                addChange(getChanges(changesByOid, change.relation()), change);
+                addChange(getChanges(changesByOid, change.relation()), change, isolatesFetchedRows);
             } else if (message instanceof ChangeDecoder.Truncation(List<ChangeDecoder.Relation> relations)) {
                 for (ChangeDecoder.Relation relation : relations) {
                     applyOverlappingChanges(changesByOid, relation.oid());
@@ -36,9 +37,9 @@ record ChangeApplier(
         changesByOid.values().forEach(TableChanges::applyChanges);
     }
 
-    private void addChange(TableChanges changes, ChangeDecoder.RowChange change) {
+    private void addChange(TableChanges changes, ChangeDecoder.RowChange change, boolean isolatesFetchedRows) {
         if (fetchedValues.retainRow(change)) {
-            changes.addChange(change);
+            addFetchedRow(changes, change, isolatesFetchedRows && fetchedValues.hasFetchedValues(change));
             return;
         }
         List<@Nullable String> oldRow = change.oldRow();
@@ -54,10 +55,26 @@ record ChangeApplier(
         if (newRow.contains(ChangeDecoder.UNCHANGED)) {
             // The size of a batch does not include fetched values, so at most one row has them.
             changes.applyChanges();
-            fetchedValues.completeRow(change).ifPresent(row -> changes.addChange(change.withRows(null, row)));
+            fetchedValues
+                    .completeRow(change)
+                    .ifPresent(row -> addFetchedRow(changes, change.withRows(null, row), isolatesFetchedRows));
         } else {
             changes.addChange(oldRow == null ? change : change.withRows(null, newRow));
         }
+    }
+
+    /** A later value with the other columns of {@code change} can violate a constraint. If {@code isIsolated}, that only omits the row until its next change. */
+    private void addFetchedRow(TableChanges changes, ChangeDecoder.RowChange change, boolean isIsolated) {
+        if (!isIsolated) {
+            changes.addChange(change);
+            return;
+        }
+        changes.tryChange(change).ifPresent(violation -> {
+            fetchedValues.rejectRow(change, violation);
+            if (change.oldRow() != null) {
+                changes.addChange(change.withRows(change.oldRow(), null));
+            }
+        });
     }
 
     private TableChanges getChanges(Map<Integer, TableChanges> changesByOid, ChangeDecoder.Relation relation) {

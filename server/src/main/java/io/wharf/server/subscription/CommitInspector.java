@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * Reads the commits in the publisher's log through PostgreSQL's output plugin test_decoding. Unlike pgoutput, it reports each transaction
@@ -32,11 +33,12 @@ record CommitInspector(Publisher publisher) {
     }
 
     /**
-     * Returns the transactions before {@code endPosition} that were open at the commit of one of {@code transactionIds}, in commit order.
+     * Returns the transactions before {@code endPosition} that were open at the commit of one of {@code transactionIds} or at one of {@code positions}, in commit order.
      * The position of the slot substitutes for an earlier commit. The log does not name the parent of a subtransaction, so each
      * transaction that was open at its start counts as that parent.
      */
-    List<CommitRange> listOverlappingCommits(List<String> transactionIds, long endPosition) throws SQLException {
+    List<CommitRange> listOverlappingCommits(List<String> transactionIds, List<Long> positions, long endPosition)
+            throws SQLException {
         String slotName = copySlot("find the transactions that are older than the change of publications");
         List<List<String>> rows = publisher.runSql(
                 """
@@ -48,7 +50,7 @@ record CommitInspector(Publisher publisher) {
                         (SELECT max(first_lsn) FROM commits WHERE id_age > age(id)) AS previous_lsn
                     FROM unnest(?::xid[]) id),
                 bounds (lsn) AS MATERIALIZED (
-                    SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ?
+                    SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ? UNION SELECT unnest(?::pg_lsn[])
                     UNION SELECT end_lsn FROM commits c JOIN writers w
                         ON c.id_age = w.id_age OR (NOT is_listed AND c.id_age > w.id_age AND end_lsn > previous_lsn))
                 SELECT start_lsn, end_lsn FROM commits
@@ -56,7 +58,8 @@ record CommitInspector(Publisher publisher) {
                 slotName,
                 Publisher.formatPosition(endPosition),
                 "{" + String.join(",", transactionIds) + "}",
-                slotName);
+                slotName,
+                positions.stream().map(Publisher::formatPosition).collect(Collectors.joining(",", "{", "}")));
         publisher.runSql("SELECT pg_drop_replication_slot(?)", slotName);
         return rows.stream()
                 .map(row -> new CommitRange(
@@ -68,7 +71,9 @@ record CommitInspector(Publisher publisher) {
         try {
             return publisher.copySlot("test_decoding");
         } catch (SQLException error) {
-            if (!UNDEFINED_FILE_CODE.equals(error.getSQLState())) {
+            // The setting output_plugin_libraries refuses a plugin with the second code.
+            if (!UNDEFINED_FILE_CODE.equals(error.getSQLState())
+                    && !SqlState.INSUFFICIENT_PRIVILEGE.getCode().equals(error.getSQLState())) {
                 throw error;
             }
             throw new WharfException(
@@ -76,7 +81,7 @@ record CommitInspector(Publisher publisher) {
                             "the publisher needs the output plugin test_decoding to " + purpose,
                             error)
                     .withHint(
-                            "Install PostgreSQL's contrib modules, or create the subscription again on empty tables.");
+                            "Install PostgreSQL's contrib modules and allow that plugin, or create the subscription again on empty tables.");
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,21 +19,41 @@ import org.jspecify.annotations.Nullable;
 final class FetchedValues implements AutoCloseable {
     private record RowKey(int oid, List<@Nullable String> values) {}
 
-    private record AbsentValue(TableName table, String columnName) {}
-
     /** {@code position} follows the read. {@code transactionId} has written the row that was read, or is 0 if there was none. */
     private record PendingRead(long position, int transactionId) {}
 
     private final SnapshotReader reader;
     /** The rows that were completed since the last commit, or could not be, with the snapshots of their reads. */
     private final Map<RowKey, SnapshotReader.Snapshot> snapshotsByKey = new HashMap<>();
-    /** The rows that are not inserted. A later change must delete them, or supply the value. */
-    private final Map<RowKey, AbsentValue> absentValues = new HashMap<>();
+    /** The rows that are not inserted, with the reasons. A later change must delete or replace them. */
+    private final Map<RowKey, Supplier<WharfException>> absentValues = new HashMap<>();
     /** The reads that may have seen a later state than the applied one. */
     private final Map<RowKey, PendingRead> pendingReads = new HashMap<>();
 
     FetchedValues(SnapshotReader reader) {
         this.reader = reader;
+    }
+
+    /** Any thread may call this. */
+    boolean isBlocked() {
+        return reader.isBlocked();
+    }
+
+    /** Returns whether the new row of {@code change} may have values from a later change. */
+    boolean hasFetchedValues(ChangeDecoder.RowChange change) {
+        return snapshotsByKey.containsKey(createKey(change.relation(), Objects.requireNonNull(change.newRow())));
+    }
+
+    /** Records that the table lacks the new row of {@code change}, whose fetched values violate a constraint unless a later change replaces it. */
+    void rejectRow(ChangeDecoder.RowChange change, WharfException violation) {
+        omitRow(createKey(change.relation(), Objects.requireNonNull(change.newRow())), () -> violation);
+    }
+
+    private void omitRow(RowKey key, Supplier<WharfException> reason) {
+        absentValues.put(key, reason);
+        pendingReads.put(
+                key,
+                new PendingRead(Objects.requireNonNull(snapshotsByKey.get(key)).position(), 0));
     }
 
     /** Returns the position that the stream must reach before the next commit. */
@@ -99,17 +120,20 @@ final class FetchedValues implements AutoCloseable {
             Optional<SnapshotReader.Value> value = reader.fetchValue(change, index);
             snapshotsByKey.put(key, reader.getSnapshot());
             if (value.isEmpty()) {
-                absentValues.put(
-                        key,
-                        new AbsentValue(relation.name(), relation.columnNames().get(index)));
-                pendingReads.put(key, new PendingRead(reader.getSnapshot().position(), 0));
+                String columnName = relation.columnNames().get(index);
+                omitRow(key, () -> createAbsenceError(relation.name(), columnName));
                 return Optional.empty();
             }
-            sizeBytes += value.get().text().length();
+            String text = value.get().text();
+            if (text == null) {
+                row.set(index, null);
+                continue;
+            }
+            sizeBytes += text.length();
             if (sizeBytes > MessageInput.MAX_MESSAGE_BYTES) {
                 throw MessageInput.createSizeError(relation.name(), Math.toIntExact(sizeBytes));
             }
-            row.set(index, value.get().text());
+            row.set(index, text);
             transactionId = value.get().transactionId();
             mayBeLater |= transactionId != change.transactionId();
         }
@@ -119,15 +143,10 @@ final class FetchedValues implements AutoCloseable {
         return Optional.of(row);
     }
 
-    /** Precedes each commit. Throws 55000 if a row still lacks a value. */
+    /** Precedes each commit. Throws if a row is still not inserted. */
     void finishTransaction() {
         if (!absentValues.isEmpty()) {
-            AbsentValue absent = absentValues.values().iterator().next();
-            throw new WharfException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "the publisher sent a row of %s that enters its row filter without the large value of column \"%s\", and no longer has that value"
-                                    .formatted(absent.table().formatSql(), absent.columnName()))
-                    .withHint("Use REPLICA IDENTITY FULL on the publisher, and copy the table again.");
+            throw absentValues.values().iterator().next().get();
         }
         snapshotsByKey.clear();
         pendingReads.clear();
@@ -137,6 +156,14 @@ final class FetchedValues implements AutoCloseable {
     @Override
     public void close() {
         reader.close();
+    }
+
+    private static WharfException createAbsenceError(TableName table, String columnName) {
+        return new WharfException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "the publisher sent a row of %s that enters its row filter without the large value of column \"%s\", and no longer has that value"
+                                .formatted(table.formatSql(), columnName))
+                .withHint("Use REPLICA IDENTITY FULL on the publisher, and copy the table again.");
     }
 
     private static RowKey createKey(ChangeDecoder.Relation relation, List<@Nullable String> row) {

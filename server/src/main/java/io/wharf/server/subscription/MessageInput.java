@@ -13,6 +13,7 @@ import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Reads the data messages of a COPY or a replication stream with bounded memory. The driver would allocate a message of any size. One thread uses it. */
 final class MessageInput implements AutoCloseable {
@@ -31,7 +32,7 @@ final class MessageInput implements AutoCloseable {
     private final PGStream input;
     private final MemoryAccount account = MemoryPool.HEAP.openAccount(MemoryUse.MESSAGES);
     private int omittedBytes;
-    private boolean hasNotice;
+    private @Nullable ServerErrorMessage firstNotice;
 
     MessageInput(BaseConnection connection, CopyOut copy) {
         this.copy = copy;
@@ -79,8 +80,9 @@ final class MessageInput implements AutoCloseable {
                 }
                 input.skip(1);
                 int sizeBytes = input.receiveInteger4() - Integer.BYTES;
-                if (type != 'd') {
-                    hasNotice |= type == 'N';
+                if (type == 'N' && firstNotice == null && sizeBytes <= MAX_UNCHARGED_BYTES) {
+                    firstNotice = new ServerErrorMessage(input.receiveErrorString(sizeBytes));
+                } else if (type != 'd') {
                     input.skip(sizeBytes);
                 } else if (sizeBytes > MAX_MESSAGE_BYTES) {
                     omittedBytes = sizeBytes - PREFIX_BYTES;
@@ -104,11 +106,12 @@ final class MessageInput implements AutoCloseable {
         return omittedBytes == 0 ? 0 : omittedBytes + PREFIX_BYTES;
     }
 
-    /** Returns whether a warning has arrived since the last call. */
-    boolean consumeNotice() {
-        boolean hadNotice = hasNotice;
-        hasNotice = false;
-        return hadNotice;
+    /** Returns the first warning since the last call, or null. */
+    @Nullable
+    ServerErrorMessage consumeNotice() {
+        ServerErrorMessage notice = firstNotice;
+        firstNotice = null;
+        return notice;
     }
 
     boolean hasChargedMemory() {

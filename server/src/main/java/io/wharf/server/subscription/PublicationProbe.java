@@ -48,6 +48,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
      * @param failurePosition that of the change that then failed
      * @param conflict the failure, if its cause is different column lists
      * @param isInTransaction whether a transaction before the end position has failed after a part of it was sent
+     * @param warningPosition that of the first change for which PostgreSQL 18 skipped an absent publication
      * @param changeCounts those of the first transactions, by their end positions
      * @param changedOids the table of each row change and truncation
      */
@@ -56,6 +57,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
             long failurePosition,
             @Nullable SQLException conflict,
             boolean isInTransaction,
+            long warningPosition,
             NavigableMap<Long, Long> changeCounts,
             Multiset<Integer> changedOids) {
         boolean hasFailed() {
@@ -84,14 +86,15 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
     }
 
     /**
-     * Shortens {@code range}, so that each transaction that was open at one of {@code alteringIds} begins a stream. A table may have moved
+     * Shortens {@code range}, so that each transaction that was open at one of {@code alteringIds} or {@code dropPositions} begins a stream. A table may have moved
      * then, so that only a dropped one of {@code names} has the transaction's changes. Once a stream has decoded a later change, it fails
      * or has cached that publication as absent.
      */
-    Range endAtOlderTransaction(Range range, List<String> names, List<String> alteringIds, long position)
+    Range endAtOlderTransaction(
+            Range range, List<String> names, List<String> alteringIds, List<Long> dropPositions, long position)
             throws SQLException, InterruptedException {
         for (CommitInspector.CommitRange commit :
-                new CommitInspector(publisher).listOverlappingCommits(alteringIds, endPosition)) {
+                new CommitInspector(publisher).listOverlappingCommits(alteringIds, dropPositions, endPosition)) {
             if (commit.startPosition() > position) {
                 return new Range(range.publicationNames(), Math.min(range.endPosition(), commit.startPosition()));
             } else if (commit.endPosition() > position) {
@@ -99,6 +102,22 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
             }
         }
         return range;
+    }
+
+    /**
+     * Returns for each of {@code names} the first change for which a stream from {@code startPosition} lacks that publication. A
+     * transaction that commits later and has changes from before the drop is open there.
+     */
+    List<Long> listDropPositions(List<String> names, long startPosition) throws SQLException, InterruptedException {
+        List<Long> positions = new ArrayList<>();
+        for (String name : names) {
+            Result result = runProbe(List.of(name), startPosition, Long.MAX_VALUE);
+            long position = result.hasFailed() ? result.failurePosition() : result.warningPosition();
+            if (position != NO_FAILURE) {
+                positions.add(position);
+            }
+        }
+        return positions;
     }
 
     /** Throws if one of {@code names} fails within the first transaction, after it has sent changes that {@code streamNames} lack. */
@@ -291,12 +310,16 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
         long transactionCount = 0;
         long changeCount = 0;
         boolean isInTransaction = false;
+        long warningPosition = NO_FAILURE;
         try (Publisher source = new Publisher(entry.definition(), true);
                 ReplicationStream stream = source.openStream(entry, names, position)) {
             while (Math.max(decodedPosition, stream.getSentPosition()) < endPosition
                     && transactionCount < maxTransactionCount) {
                 ByteBuffer message = stream.readPending();
                 stream.getInput().releaseMemory();
+                if (warningPosition == NO_FAILURE) {
+                    warningPosition = parseChangePosition(stream.getInput().consumeNotice());
+                }
                 if (message == null) {
                     Thread.sleep(POLL_INTERVAL);
                     continue;
@@ -305,7 +328,14 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                     case 'B' -> {
                         if (decoder.decodeMessage(message) instanceof ChangeDecoder.Begin begin
                                 && begin.commitPosition() >= endPosition) {
-                            return new Result(decodedPosition, NO_FAILURE, null, false, changeCounts, changedOids);
+                            return new Result(
+                                    decodedPosition,
+                                    NO_FAILURE,
+                                    null,
+                                    false,
+                                    warningPosition,
+                                    changeCounts,
+                                    changedOids);
                         }
                         isInTransaction = true;
                         changeCount = 0;
@@ -328,22 +358,27 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                     default -> {}
                 }
             }
-            return new Result(decodedPosition, NO_FAILURE, null, false, changeCounts, changedOids);
+            return new Result(decodedPosition, NO_FAILURE, null, false, warningPosition, changeCounts, changedOids);
         } catch (PSQLException error) {
-            ServerErrorMessage message = error.getServerErrorMessage();
-            Matcher context = CHANGE_POSITION.matcher(message == null ? "" : String.valueOf(message.getWhere()));
+            long failurePosition = parseChangePosition(error.getServerErrorMessage());
             boolean isConflict = SqlState.FEATURE_NOT_SUPPORTED.getCode().equals(error.getSQLState());
             if (!(isConflict || SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState()))
-                    || !context.lookingAt()) {
+                    || failurePosition == NO_FAILURE) {
                 throw error;
             }
             return new Result(
                     decodedPosition,
-                    Publisher.parsePosition(context.group(1)),
+                    failurePosition,
                     isConflict ? error : null,
                     isInTransaction,
+                    warningPosition,
                     changeCounts,
                     changedOids);
         }
+    }
+
+    private static long parseChangePosition(@Nullable ServerErrorMessage message) {
+        Matcher context = CHANGE_POSITION.matcher(message == null ? "" : String.valueOf(message.getWhere()));
+        return context.lookingAt() ? Publisher.parsePosition(context.group(1)) : NO_FAILURE;
     }
 }

@@ -188,12 +188,31 @@ final class Publisher implements AutoCloseable {
     }
 
     boolean hasAbsentPublication(List<String> publicationNames) throws SQLException {
+        return !listAbsentPublications(publicationNames).isEmpty();
+    }
+
+    List<String> listAbsentPublications(List<String> publicationNames) throws SQLException {
+        List<String> absentNames = new ArrayList<>();
         for (String name : publicationNames) {
             if (!hasPublication(name)) {
-                return true;
+                absentNames.add(name);
             }
         }
-        return false;
+        return absentNames;
+    }
+
+    /**
+     * Returns those of the publications that a transaction is dropping or renaming. It may have committed and wait for a synchronous
+     * standby, so that a stream already lacks a publication that queries still find.
+     */
+    List<String> listLockedPublications(List<String> publicationNames) throws SQLException {
+        return runSql("""
+                SELECT pubname FROM pg_publication p JOIN pg_locks ON classid = p.tableoid AND objid = p.oid
+                JOIN pg_database d ON d.oid = database
+                WHERE datname = current_database() AND locktype = 'object' AND mode = 'AccessExclusiveLock' AND granted""").stream()
+                .map(List::getFirst)
+                .filter(publicationNames::contains)
+                .toList();
     }
 
     boolean hasPublication(String name) throws SQLException {

@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyDual;
 
@@ -24,6 +25,7 @@ final class ReplicationStream implements AutoCloseable {
     private long confirmedPosition;
     private long sentPosition;
     private long sentMicros;
+    private BooleanSupplier withholdsConfirmation = () -> false;
 
     ReplicationStream(CopyDual copy, MessageInput input) {
         this.copy = copy;
@@ -51,6 +53,11 @@ final class ReplicationStream implements AutoCloseable {
     /** Lets the publisher discard its log before {@code position}. */
     void confirmPosition(long position) {
         confirmedPosition = position;
+    }
+
+    /** While {@code condition} holds, a status has no flush position, so that the publisher selects another synchronous standby. */
+    void withholdConfirmationWhile(BooleanSupplier condition) {
+        withholdsConfirmation = condition;
     }
 
     /** Returns the next message of pgoutput, or null if none has arrived. */
@@ -88,11 +95,12 @@ final class ReplicationStream implements AutoCloseable {
 
     /** The publisher ends a connection that sends no status. */
     void sendStatus(boolean requestsReply) throws SQLException {
+        long flushPosition = withholdsConfirmation.getAsBoolean() ? 0 : confirmedPosition;
         ByteBuffer status = ByteBuffer.allocate(STATUS_BYTES)
                 .put((byte) 'r')
                 .putLong(Math.max(sentPosition, confirmedPosition))
-                .putLong(confirmedPosition)
-                .putLong(confirmedPosition)
+                .putLong(flushPosition)
+                .putLong(flushPosition)
                 .putLong(SubscriptionStore.readClockMicros() - ChangeDecoder.POSTGRES_EPOCH_MICROS)
                 .put((byte) (requestsReply ? 1 : 0));
         copy.writeToCopy(status.array(), 0, STATUS_BYTES);

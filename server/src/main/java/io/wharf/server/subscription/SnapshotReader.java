@@ -1,12 +1,16 @@
 package io.wharf.server.subscription;
 
 import com.google.common.base.Splitter;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.server.subscription.ChangeDecoder.RowChange;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotReader implements AutoCloseable {
     private static final String RELEASE_LOCKS_SQL = "; ROLLBACK TO unlocked";
+    /** An idle standby sends its status every 10 s by default. Only then does it take over as the synchronous one. */
+    private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(15);
 
-    /** {@code transactionId} has written the row. */
-    record Value(String text, int transactionId) {}
+    private static final long POLL_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long MIN_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** {@code text} is null if the column was dropped. {@code transactionId} has written the row, or is 0 if that is unknown. */
+    record Value(@Nullable String text, int transactionId) {}
 
     /**
      * @param position follows each commit in the snapshot
@@ -36,6 +45,7 @@ final class SnapshotReader implements AutoCloseable {
     private final PublisherCatalog catalog;
     private final PublisherCatalog snapshotSession;
     private @Nullable Snapshot snapshot;
+    private volatile @Nullable Long fetchStartNanos;
 
     SnapshotReader(Subscription subscription, PublisherCatalog catalog) {
         this.catalog = catalog;
@@ -49,14 +59,47 @@ final class SnapshotReader implements AutoCloseable {
 
     /** Returns the text in the column {@code columnIndex} of the row with the new key of {@code change}, unless it is NULL or the row is gone. */
     Optional<Value> fetchValue(RowChange change, int columnIndex) {
-        if (snapshot == null || !snapshot.includesTransaction(change.transactionId())) {
-            beginSnapshot();
-        }
-        while (true) {
-            Optional<Value> value = readValue(change.relation(), Objects.requireNonNull(change.newRow()), columnIndex);
-            if (value.isPresent() || !isRewritten(change.relation().oid())) {
-                return value;
+        long startNanos = System.nanoTime();
+        fetchStartNanos = startNanos;
+        try {
+            if (snapshot == null || !snapshot.includesTransaction(change.transactionId())) {
+                beginSnapshotAfter(change, startNanos);
             }
+            while (true) {
+                Optional<Value> value =
+                        readValue(change.relation(), Objects.requireNonNull(change.newRow()), columnIndex);
+                if (value.isPresent() || !isRewritten(change.relation().oid())) {
+                    return value;
+                }
+                beginSnapshot();
+            }
+        } finally {
+            fetchStartNanos = null;
+        }
+    }
+
+    /** Returns whether a read has been waiting for the publisher for {@link #MIN_BLOCKED_NANOS}. Any thread may call this. */
+    boolean isBlocked() {
+        Long startNanos = fetchStartNanos;
+        return startNanos != null && System.nanoTime() - startNanos >= MIN_BLOCKED_NANOS;
+    }
+
+    /** The publisher streams a commit once it is flushed. Other sessions see it later, after the acknowledgement of a synchronous standby. */
+    private void beginSnapshotAfter(RowChange change, long startNanos) {
+        beginSnapshot();
+        while (getSnapshot().excludesTransaction(change.transactionId())) {
+            if (System.nanoTime() - startNanos >= VISIBILITY_TIMEOUT.toNanos()) {
+                throw new WharfException(
+                                SqlState.LOCK_NOT_AVAILABLE,
+                                "cannot read a large value of %s, because the publisher's transaction %s is not visible %d s after its commit"
+                                        .formatted(
+                                                change.relation().name().formatSql(),
+                                                Integer.toUnsignedString(change.transactionId()),
+                                                VISIBILITY_TIMEOUT.toSeconds()))
+                        .withHint(
+                                "Check the publisher's synchronous standbys. Its synchronous_standby_names must be satisfied without this subscription.");
+            }
+            LockSupport.parkNanos(POLL_NANOS);
             beginSnapshot();
         }
     }
@@ -104,20 +147,30 @@ final class SnapshotReader implements AutoCloseable {
         if (name == null || relation.keyIndexes().isEmpty()) {
             return Optional.empty();
         }
+        PublisherColumns columns = PublisherColumns.readColumns(catalog, relation.oid());
+        Optional<PublisherColumns.Column> column = columns.findColumn(relation.columnNames(), columnIndex);
+        if (column.isEmpty() || column.get().isDropped()) {
+            return column.map(_ -> new Value(null, 0));
+        }
+        List<String> keyConditions = new ArrayList<>();
+        for (int index : relation.keyIndexes()) {
+            Optional<PublisherColumns.Column> keyColumn = columns.findColumn(relation.columnNames(), index);
+            if (keyColumn.isEmpty() || keyColumn.get().isDropped()) {
+                return Optional.empty();
+            }
+            keyConditions.add(TableName.quoteName(keyColumn.get().name()) + " = ?");
+        }
         return snapshotSession
                 .runSql(
                         """
                         SELECT octet_length(v), x, CASE WHEN octet_length(v) <= %d THEN v ELSE '' END
-                        FROM (SELECT concat(%s), xmin FROM %s %s WHERE %2$s IS DISTINCT FROM NULL AND %s OFFSET 0) s (v, x)""".formatted(
-                                        MessageInput.MAX_MESSAGE_BYTES,
-                                        TableName.quoteName(
-                                                relation.columnNames().get(columnIndex)),
-                                        catalog.isPartitioned(relation.oid()) ? "" : "ONLY",
-                                        name.formatSql(),
-                                        relation.keyIndexes().stream()
-                                                .map(index -> TableName.quoteName(relation.columnNames()
-                                                                .get(index)) + " = ?")
-                                                .collect(Collectors.joining(" AND ")))
+                        FROM (SELECT concat(%s), %s FROM %s %s WHERE %2$s IS DISTINCT FROM NULL AND %s OFFSET 0) s (v, x)""".formatted(
+                                                MessageInput.MAX_MESSAGE_BYTES,
+                                                TableName.quoteName(column.get().name()),
+                                                columns.hasTablePrivilege() ? "xmin" : "0",
+                                                catalog.isPartitioned(relation.oid()) ? "" : "ONLY",
+                                                name.formatSql(),
+                                                String.join(" AND ", keyConditions))
                                 + RELEASE_LOCKS_SQL,
                         relation.keyIndexes().stream().map(row::get).toArray(String[]::new))
                 .stream()

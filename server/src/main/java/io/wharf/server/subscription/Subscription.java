@@ -33,6 +33,7 @@ record Subscription(
     static final String REVERTED_OPTION = "publisher_reverted";
 
     private static final String SWITCHES_OPTION = "publication_switches";
+    private static final String PASSED_SWITCH_OPTION = "passed_switch_position";
     private static final String SUPERSEDED_OPTION = "superseded_tables";
 
     /** The initial copy of the table has the transactions that commit before {@code copyPosition}, which is {@link #UNCOPIED} until then. */
@@ -95,6 +96,15 @@ record Subscription(
     Subscription withAddedSwitch(PublicationSwitch addedSwitch) {
         return withSwitches(
                 Stream.concat(listSwitches().stream(), Stream.of(addedSwitch)).toList());
+    }
+
+    /** Returns the position of the last switch that the stream has passed, or 0 if that is unknown. The slot may still be before it. */
+    long getPassedSwitchPosition() {
+        return Long.parseLong(options.getOrDefault(PASSED_SWITCH_OPTION, "0"));
+    }
+
+    Subscription withPassedSwitchPosition(long position) {
+        return withOptions(Map.of(PASSED_SWITCH_OPTION, Long.toString(position)));
     }
 
     Subscription withoutFirstSwitch() {

@@ -49,6 +49,9 @@ final class SubscriptionRun implements AutoCloseable {
     /** The search for older transactions reads the log from the slot, and must find the change of a publication again in the next run. */
     private boolean retainsSlotPosition;
 
+    /** The publications that were being dropped or renamed when the ranges of a switch were planned. */
+    private List<String> lockedNames = List.of();
+
     private boolean isInTransaction;
     private boolean hasRemainingRange;
     private volatile boolean needsSingleCommit;
@@ -101,7 +104,7 @@ final class SubscriptionRun implements AutoCloseable {
                 > entry.definition().listUncopiedTables().size();
         for (Subscription definition = entry.definition();
                 hasCopiedTables && !definition.listSwitches().isEmpty();
-                definition = definition.withoutFirstSwitch()) {
+                definition = definition.withoutFirstSwitch().withPassedSwitchPosition(rangeStart)) {
             while (rangeStart < getSwitchPosition(definition)) {
                 ranges.add(findRange(definition, rangeStart));
                 rangeStart = ranges.getLast().endPosition();
@@ -139,7 +142,7 @@ final class SubscriptionRun implements AutoCloseable {
         fetchedValues.finishTransaction();
         session.leaveOwner();
         store.advancePosition(entry, committedPosition, end.history(), end.sourceMicros(), true);
-        store.replaceDefinition(entry, copied.withoutSwitches());
+        store.replaceDefinition(entry, copied.withoutSwitches().withPassedSwitchPosition(position));
         session.executeSql("COMMIT");
     }
 
@@ -153,7 +156,8 @@ final class SubscriptionRun implements AutoCloseable {
                     source, copied, history, publicationNames, new ChangeReader.Bounds(0, position, position));
             while (true) {
                 ChangeReader.Batch batch = changes.readBatch(() -> false);
-                applier.applyChanges(batch.changes());
+                checkSkippedPublications(changes.getStream().getInput());
+                applier.applyChanges(batch.changes(), true);
                 changes.getStream().getInput().releaseMemory();
                 ChangeReader.BatchEnd end = batch.end();
                 if (end != null && end.history().position() >= position) {
@@ -216,7 +220,7 @@ final class SubscriptionRun implements AutoCloseable {
         if (hasRemainingRange) {
             progressListener.run();
         } else {
-            store.commitDefinition(entry, definition.withoutFirstSwitch());
+            store.commitDefinition(entry, definition.withoutFirstSwitch().withPassedSwitchPosition(switchPosition));
         }
         return false;
     }
@@ -225,10 +229,7 @@ final class SubscriptionRun implements AutoCloseable {
     private PublicationProbe.Range findRange(Subscription definition, long position)
             throws SQLException, InterruptedException {
         PublicationSwitch firstSwitch = definition.listSwitches().getFirst();
-        List<List<String>> lists = Stream.concat(
-                        definition.listSwitches().stream().map(PublicationSwitch::previousNames),
-                        Stream.of(definition.publicationNames()))
-                .toList();
+        List<List<String>> lists = listPublicationLists(definition);
         List<String> names = selectPublications(definition);
         PublicationProbe probe = new PublicationProbe(entry, publisher, getSwitchPosition(definition));
         PublicationProbe.Range range = probe.findRange(
@@ -236,17 +237,28 @@ final class SubscriptionRun implements AutoCloseable {
                 firstSwitch.previousNames(),
                 firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION ? lists.reversed() : lists,
                 position);
-        List<String> alteringIds =
-                publisher.hasAbsentPublication(names) ? publisher.listAlteringTransactions(names) : List.of();
-        retainsSlotPosition = !alteringIds.isEmpty();
+        List<String> absentNames = publisher.listAbsentPublications(names);
+        List<String> alteringIds = absentNames.isEmpty() ? List.of() : publisher.listAlteringTransactions(names);
+        // The catalog does not show whether a table has moved between two publications that are both gone.
+        List<String> untracedNames = absentNames.size() > 1 ? absentNames : List.of();
+        retainsSlotPosition = !alteringIds.isEmpty() || !untracedNames.isEmpty();
         // Before PostgreSQL 18, a range that has a dropped publication ends before the first change after the drop.
         if (retainsSlotPosition
                 && (publisher.skipsAbsentPublications()
                         || !range.publicationNames().containsAll(names))) {
-            range = probe.endAtOlderTransaction(range, names, alteringIds, position);
+            List<Long> dropPositions = probe.listDropPositions(
+                    untracedNames, Math.max(slotPosition, definition.getPassedSwitchPosition()));
+            range = probe.endAtOlderTransaction(range, names, alteringIds, dropPositions, position);
         }
         publisher.releaseSlot(entry);
         return range;
+    }
+
+    private static List<List<String>> listPublicationLists(Subscription definition) {
+        return Stream.concat(
+                        definition.listSwitches().stream().map(PublicationSwitch::previousNames),
+                        Stream.of(definition.publicationNames()))
+                .toList();
     }
 
     /**
@@ -309,6 +321,11 @@ final class SubscriptionRun implements AutoCloseable {
                         .anyMatch(pending -> pending.position() == PublicationSwitch.UNKNOWN_POSITION)
                 && publisher.hasRecentPublication(entry.definition().publicationNames());
         catchUpPosition = awaitsTransactions ? publisher.awaitOpenTransactions() : identity.flushPosition();
+        if (!entry.definition().listSwitches().isEmpty()) {
+            lockedNames = publisher.listLockedPublications(listPublicationLists(entry.definition()).stream()
+                    .flatMap(List::stream)
+                    .toList());
+        }
         // An earlier release advances the position without the history.
         return stored != null && stored.position() == committedPosition
                 ? stored.discardBefore(slotPosition)
@@ -326,6 +343,8 @@ final class SubscriptionRun implements AutoCloseable {
                 ? history
                 : StreamHistory.createEmpty(history.systemId(), publicationNames, history.position());
         ReplicationStream stream = source.openStream(entry, publicationNames, start.checkPosition());
+        // A read may wait for a commit that waits for this stream as its synchronous standby.
+        stream.withholdConfirmationWhile(fetchedValues::isBlocked);
         reader = new ChangeReader(
                 stream,
                 definition.tables(),
@@ -364,13 +383,7 @@ final class SubscriptionRun implements AutoCloseable {
                 return !lastApplication.isDone();
             });
             awaitApplication(application, changes.getStream());
-            if (input.consumeNotice() && entry.definition().listSwitches().isEmpty()) {
-                // PostgreSQL 18 only warns of an absent publication. The one that will replace it may have the skipped
-                // changes.
-                try (Publisher source = new Publisher(entry.definition(), false)) {
-                    source.requirePublications();
-                }
-            }
+            checkSkippedPublications(input);
             application = executor.submit(
                     () -> {
                         // A later transaction may need a later snapshot, which would delay the commit again.
@@ -387,6 +400,29 @@ final class SubscriptionRun implements AutoCloseable {
             if (isLast) {
                 return;
             }
+        }
+    }
+
+    /** PostgreSQL 18 only warns of an absent publication. The one that will replace it may have the skipped changes. */
+    private void checkSkippedPublications(MessageInput input) throws SQLException {
+        if (input.consumeNotice() == null) {
+            return;
+        } else if (!entry.definition().listSwitches().isEmpty()) {
+            rejectLockedPublications(lockedNames);
+            return;
+        }
+        try (Publisher source = new Publisher(entry.definition(), false)) {
+            rejectLockedPublications(
+                    source.listLockedPublications(entry.definition().publicationNames()));
+            source.requirePublications();
+        }
+    }
+
+    private static void rejectLockedPublications(List<String> names) {
+        if (!names.isEmpty()) {
+            throw new WharfException(
+                    SqlState.LOCK_NOT_AVAILABLE,
+                    "publication \"%s\" is being dropped or renamed on the publisher".formatted(names.getFirst()));
         }
     }
 
@@ -412,7 +448,7 @@ final class SubscriptionRun implements AutoCloseable {
                 checkNanos = System.nanoTime();
             }
         }
-        applier.applyChanges(batch.changes());
+        applier.applyChanges(batch.changes(), committedPosition < isolationPosition);
         ChangeReader.BatchEnd end = batch.end();
         long minCommitPosition = changes.requestBatchEnd(fetchedValues.getMinCommitPosition());
         isInTransaction = end == null || end.history().position() < minCommitPosition;

@@ -10,12 +10,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reduces consecutive changes of one table to their net effect, which a few statements apply. */
 final class TableChanges {
+    private static final String CONSTRAINT_VIOLATION_CLASS = "23";
+
     private record Update(List<@Nullable String> oldRow, List<@Nullable String> newRow) {}
 
     private final LocalSession session;
@@ -200,6 +203,32 @@ final class TableChanges {
                 changesKeys ? oldRows : null,
                 updatedRows.values().stream().map(Update::newRow).toList());
         table.insertRows(newRows.iterator());
+        clearRows();
+    }
+
+    /** Applies the pending changes and then {@code change}. If that violates a constraint, it has no effect, and the error is returned. */
+    Optional<WharfException> tryChange(ChangeDecoder.RowChange change) {
+        applyChanges();
+        // A rollback must not revert the role.
+        session.assumeOwner(local);
+        session.executeSql("SAVEPOINT fetched_row");
+        Optional<WharfException> violation = Optional.empty();
+        try {
+            addChange(change);
+            applyChanges();
+        } catch (WharfException error) {
+            if (!error.getSqlState().getCode().startsWith(CONSTRAINT_VIOLATION_CLASS)) {
+                throw error;
+            }
+            session.executeSql("ROLLBACK TO fetched_row");
+            clearRows();
+            violation = Optional.of(error);
+        }
+        session.executeSql("RELEASE fetched_row");
+        return violation;
+    }
+
+    private void clearRows() {
         supersededRows.clear();
         deletedRows.clear();
         updatedRows.clear();
