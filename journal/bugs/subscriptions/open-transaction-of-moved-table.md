@@ -15,6 +15,10 @@ The catalog shows no change of a publication that has been dropped since, so a m
 If two are absent, `PublicationProbe.listDropPositions` now finds the first change for which a stream lacks each of them, from the context of its error or warning. The transactions that were open there also begin streams.
 That probe starts at the slot, or at the last passed switch if that is later, because the publication may be younger than the slot's position. The switch's position is an option of the definition, which earlier releases preserve.
 
+**Still open:** If the table's old publication was itself created during the backlog and set with `refresh = false`, no position is known at which it existed. The probe then finds a change from before its creation, and the transaction is skipped, on 17 and 18.
+Starting at the last passed switch was tried, and covers only a switch with a refresh. Before 18, locating the creation takes [the slow search](slow-search-for-dropped-publication.md) for each range, unless its result is stored.
+`PublicationSwitchTest.keepsAnOpenTransactionOfADroppedPublicationThatWasSetWithoutARefresh` is expected to fail.
+
 **Cost:** In these cases only, the publisher needs the plugin and a free slot, and decodes the backlog into temporary files once for each range. Two absent publications add a probe each for each range. Each older transaction adds a range. The slot does not advance until the switch has ended.
 
 **Test:** `PublicationSwitchTest.keepsTransactionsThatAreOpenWhileTheirTableMovesFromADroppedPublication` and `appliesNoPartOfATransactionThatWritesBeforeAndAfterItsTableMoves`, and `keepsATransactionThatIsOpenWhileItsTableMovesBetweenTwoDroppedPublications`, on 17 and 18.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -188,6 +189,20 @@ class PublicationSwitchTest extends SubscriptionTestBase {
             alterSubscription("SET PUBLICATION earlier");
             executeOnSource("DROP PUBLICATION changes");
         }
+        moveTableBetweenDroppedPublications(oldName, refreshes);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "the rows of the publisher")
+    void keepsAnOpenTransactionOfADroppedPublicationThatWasSetWithoutARefresh() throws SQLException {
+        insertOrders(3, 3);
+        executeOnSource("CREATE PUBLICATION earlier FOR TABLE markers, orders");
+        alterSubscription("SET PUBLICATION earlier WITH (refresh = false)");
+        executeOnSource("DROP PUBLICATION changes");
+        moveTableBetweenDroppedPublications("earlier", true);
+    }
+
+    private void moveTableBetweenDroppedPublications(String oldName, boolean refreshes) throws SQLException {
         executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
         try (Connection older = postgres.connect(databaseName)) {
             TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
