@@ -10,6 +10,6 @@ All processes of the machine stalled, and nodes of other groups lost their lease
 **Fix.** `ResidentMemoryMonitor` ends a query or Parquet worker whose anonymous resident memory exceeds its heap, twice DuckDB's limit and 2 GiB. The statement gets 53200. This covers every allocation
 that DuckDB does not count. Streaming such a series would cover only this one, and was not tried.
 
-**Cost.** Each worker reads its process status ten times a second. A query that needed more than this limit, on a machine that had the memory, now fails. The worker's other queries run again, as after any exit.
+**Cost.** Each worker reads its process status ten times a second. A query that needed more than this limit, on a machine that had the memory, now fails: with a heap of 1 GiB, ten nested `replace` calls on 323 MB of skewed text did. A larger `compute.query_memory_mb` raises the limit. The worker's other queries run again, as after any exit.
 
 **Test.** `WorkerFailureTest.endsWorkerThatExceedsItsResidentMemory`.

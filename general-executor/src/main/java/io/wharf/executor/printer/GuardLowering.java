@@ -260,7 +260,15 @@ final class GuardLowering {
             case Expression.Case _, Expression.Coalesce _, Expression.And _, Expression.Or _
             when !operands.isEmpty() ->
                 findLastGuardedOperand(expression, operands) > 0 || needsLowering(operands.getFirst(), isGuarded);
-            default -> operands.stream().anyMatch(operand -> needsLowering(operand, isGuarded));
+            default -> {
+                // The frames of a stream overflow the stack for the deepest expressions until they are compiled.
+                for (Expression operand : operands) {
+                    if (needsLowering(operand, isGuarded)) {
+                        yield true;
+                    }
+                }
+                yield false;
+            }
         };
     }
 
