@@ -6,7 +6,7 @@
 
 **Cause.** Since [copies share their values in a dump](dump-separates-serial-copies.md), the copy's default names the source's sequence, but the catalog still lists its own. `pg_dump` drops that sequence without dropping the default first, which Wharf refuses.
 
-**Fix.** `pg_depend` lists both sequences for the default, so `pg_dump` drops and sets it in separate statements. A dump of only the copy therefore restores its rows too.
+**Fix.** `pg_depend` lists both sequences for the default, so `pg_dump` drops and sets it in separate statements. A dump of only the copy therefore restores its rows too. The default has since [returned to its own sequence](dump-ties-clone-to-source.md), which needs only the second fix.
 
 **Second fix.** That helped only with `--if-exists`, because `DROP DEFAULT` removed a serial column's sequence if its counter was shared. It was 2BP01 if a third table used that sequence.
 The sequence now remains as a stored one on the same counter, and `setval` counts it as a sharer. An unused one does not block `setval` on the original, which works after a copy's `DROP DEFAULT` as before.

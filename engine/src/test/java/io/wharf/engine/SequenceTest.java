@@ -141,8 +141,8 @@ class SequenceTest extends AccessTestBase {
         local.execute("ALTER TABLE items ALTER id SET DEFAULT nextval('items_id_seq')");
         local.expectError("SELECT setval('items_id_seq', 1)", "0A000");
         local.expectError("SELECT setval('copied_id_seq', 1)", "0A000");
-        assertThat(local.query("SELECT DISTINCT pg_get_expr(adbin, adrelid) FROM pg_attrdef"))
-                .hasSize(1);
+        assertThat(local.query("SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef"))
+                .containsExactlyInAnyOrder("nextval('items_id_seq'::regclass)", "nextval('copied_id_seq'::regclass)");
         assertThat(local.queryValue(INSERT)).isEqualTo("101");
     }
 

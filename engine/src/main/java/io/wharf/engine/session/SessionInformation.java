@@ -22,7 +22,6 @@ import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.system.ClusterInformation;
 import io.wharf.sql.system.ObjectIdentifiers;
-import io.wharf.sql.system.RelationIndex;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.MemoryRows;
@@ -47,7 +46,6 @@ final class SessionInformation implements ClusterInformation {
     private final @Nullable IsolatedSession isolation;
     private final DatabaseSnapshot snapshot;
     private final AccessPolicy policy;
-    private final Set<Long> lockedRelationIds;
     private final PrivilegeViews privileges;
 
     /** The memberships and grants that a statement would be checked against now, whatever the age of the snapshot. */
@@ -66,7 +64,6 @@ final class SessionInformation implements ClusterInformation {
         this.access = access;
         this.isolation = isolation;
         this.snapshot = snapshot;
-        this.lockedRelationIds = transaction.getLockedRelationIds();
         this.policy = session.policies.getPolicy();
         this.privileges = new PrivilegeViews(session, access, policy);
         this.currentPrivileges =
@@ -178,11 +175,6 @@ final class SessionInformation implements ClusterInformation {
     }
 
     @Override
-    public Set<Long> getLockedRelationIds() {
-        return lockedRelationIds;
-    }
-
-    @Override
     public Ownership getSchemaOwnership(String schemaName) {
         return privileges.describeOwnership(access.getDatabase().getSchema(snapshot.getCatalog(), schemaName));
     }
@@ -206,42 +198,19 @@ final class SessionInformation implements ClusterInformation {
                         != Identity.Kind.SERIAL) {
             return object;
         }
-        RelationIndex relations = RelationIndex.of(catalog);
-        Set<String> grantees = listInserters(table);
-        // The right of a grantee's copy can end, so only its source's grants count.
-        relations.listSerialColumns(sequence.options().counterId()).stream()
-                .filter(column ->
-                        (column.identity().trusted() || column.identity().sourceTableId() == 0)
-                                && relations
-                                                .getDisplayedSequence(sequence, lockedRelationIds)
-                                                .id()
-                                        == sequence.id())
-                .forEach(column -> grantees.addAll(listInserters(column.table())));
-        grantees.remove(access.getDatabase()
-                .getRelation(catalog, table)
-                .getAccessList(policy)
-                .owner());
+        AccessList tableList = access.getDatabase().getRelation(catalog, table).getAccessList(policy);
+        Set<String> grantees = new HashSet<>(
+                Maps.filterValues(tableList.privilegesByGrantee(), held -> held.contains(Privilege.INSERT))
+                        .keySet());
+        tableList.getColumnGrants().stream()
+                .filter(grant -> grant.privilege() == Privilege.INSERT)
+                .forEach(grant -> grantees.add(grant.grantee()));
+        grantees.remove(tableList.owner());
         AccessList list = object.getAccessList(policy);
         for (String grantee : grantees) {
             list = list.grantPrivileges(grantee, Set.of(Privilege.USAGE), Set.of());
         }
         return new Securable(object.kind(), object.name(), object.key(), object.databaseKey(), list, object.relation());
-    }
-
-    /** Returns a mutable set of the owner of {@code table} and the roles with INSERT on it or on one of its columns. */
-    private Set<String> listInserters(TableDefinition table) {
-        AccessList list =
-                access.getDatabase().getRelation(snapshot.getCatalog(), table).getAccessList(policy);
-        Set<String> roleIds =
-                new HashSet<>(Maps.filterValues(list.privilegesByGrantee(), held -> held.contains(Privilege.INSERT))
-                        .keySet());
-        list.getColumnGrants().stream()
-                .filter(grant -> grant.privilege() == Privilege.INSERT)
-                .forEach(grant -> roleIds.add(grant.grantee()));
-        if (list.owner() != null) {
-            roleIds.add(list.owner());
-        }
-        return roleIds;
     }
 
     @Override

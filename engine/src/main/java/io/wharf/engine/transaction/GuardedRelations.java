@@ -17,10 +17,6 @@ final class GuardedRelations {
         return relationIds.isEmpty();
     }
 
-    Set<Long> getRelationIds() {
-        return Set.copyOf(relationIds);
-    }
-
     void addRelations(List<Long> ids, SchemaCatalog catalog) {
         if (ids.stream().anyMatch(id -> catalog.findRelation(id).isEmpty())) {
             throw createLockConflict();

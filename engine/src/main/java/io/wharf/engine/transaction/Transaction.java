@@ -33,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -299,11 +298,6 @@ public final class Transaction {
             pinIsReferenced = true;
             relationIds.forEach(id -> workspace = getWorkspace().recordLock(id));
         }
-    }
-
-    /** Returns the ids of all calls of {@link #guardRelations}. */
-    public Set<Long> getLockedRelationIds() {
-        return guardedRelations.getRelationIds();
     }
 
     /** Returns the version of the current snapshot. */

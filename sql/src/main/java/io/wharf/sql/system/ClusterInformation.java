@@ -6,7 +6,6 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** What the system tables show besides the schema. */
 public interface ClusterInformation {
@@ -28,9 +27,6 @@ public interface ClusterInformation {
      * implementation has no such objects. A row maps column names to boxed values, and may omit columns.
      */
     List<Map<String, Object>> listRows(String tableName);
-
-    /** Returns the ids of the relations that the transaction has locked with LOCK TABLE. */
-    Set<Long> getLockedRelationIds();
 
     Ownership getSchemaOwnership(String schemaName);
 

@@ -36,11 +36,9 @@ final class DependencyRows {
 
     private final SchemaCatalog catalog;
     private final ObjectIdentifiers oids;
-    private final Set<Long> lockedTableIds;
     private final Set<Map<String, Object>> rows = new LinkedHashSet<>();
 
-    DependencyRows(SchemaCatalog catalog, ObjectIdentifiers oids, Set<Long> lockedTableIds) {
-        this.lockedTableIds = lockedTableIds;
+    DependencyRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
         this.catalog = catalog;
         this.oids = oids;
     }
@@ -155,11 +153,8 @@ final class DependencyRows {
     }
 
     private void addSequences(ObjectAddress dependent, List<Long> sequenceIds) {
-        RelationIndex relations = RelationIndex.of(catalog);
-        // The text of dependent names the displayed sequence, but DROP SEQUENCE checks the stored reference.
         sequenceIds.stream()
-                .flatMap(id -> relations.findSequence(id).stream())
-                .flatMap(sequence -> Stream.of(sequence, relations.getDisplayedSequence(sequence, lockedTableIds)))
+                .flatMap(id -> RelationIndex.of(catalog).findSequence(id).stream())
                 .forEach(sequence -> addRow(dependent, getRelationAddress(sequence), NORMAL));
     }
 

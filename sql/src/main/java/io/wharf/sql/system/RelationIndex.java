@@ -19,12 +19,10 @@ import io.wharf.sql.parser.SequenceReferences;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,12 +35,7 @@ public final class RelationIndex {
     private final Table<String, String, RelationDefinition> relationsBySchemaAndName = HashBasedTable.create();
     private final Map<Long, RelationDefinition> relationsByOid = new HashMap<>();
     private final Map<Long, SequenceDefinition> sequencesById = new TreeMap<>();
-    /** By counter, the permanent serial columns that take its values. */
-    private final ListMultimap<Long, SerialColumn> serialColumnsByCounterId = ArrayListMultimap.create();
-
     private final ListMultimap<Long, SequenceDefinition> storedSequencesByCounterId = ArrayListMultimap.create();
-
-    public record SerialColumn(TableDefinition table, Identity identity) {}
 
     private RelationIndex(SchemaCatalog catalog) {
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
@@ -70,9 +63,6 @@ public final class RelationIndex {
                             isUsed.or(reservedNames.get(table.schemaName())::contains));
                 }
                 addRelation(SequenceDefinition.describeIdentity(table, identity, name), oids);
-                if (identity.kind() == Identity.Kind.SERIAL && !SystemCatalog.isTemporarySchema(table.schemaName())) {
-                    serialColumnsByCounterId.put(identity.counterId(), new SerialColumn(table, identity));
-                }
             }
         }
     }
@@ -119,40 +109,9 @@ public final class RelationIndex {
                 .orElseThrow();
     }
 
-    /**
-     * Returns the sequence that the catalog's texts name in place of {@code sequence}. All that share a counter are equivalent, and
-     * the texts name the same one, so that they share their values in a dump too. It is that of the original table, if that exists.
-     *
-     * @param lockedTableIds the tables of the transaction's LOCK TABLE statements. Their sequences have priority, because pg_dump locks the
-     *     tables that it selects, and omits the sequences of the others
-     */
-    public SequenceDefinition getDisplayedSequence(SequenceDefinition sequence, Set<Long> lockedTableIds) {
-        long counterId = sequence.options().counterId();
-        List<SequenceDefinition> candidates = Stream.concat(
-                        listSerialColumns(counterId).stream()
-                                .sorted(Comparator.comparing(
-                                                (SerialColumn column) -> column.identity.sourceTableId() != 0)
-                                        .thenComparing(column -> !column.identity.trusted())
-                                        .thenComparingLong(column -> column.table.id()))
-                                .map(column -> getSequence(column.table, column.identity)),
-                        listStoredSequences(counterId).stream()
-                                .sorted(Comparator.comparingLong(SequenceDefinition::id)))
-                .toList();
-        return candidates.stream()
-                .filter(candidate -> candidate.owningColumn() != null
-                        && lockedTableIds.contains(candidate.owningColumn().tableId()))
-                .findFirst()
-                .orElse(candidates.isEmpty() ? sequence : candidates.getFirst());
-    }
-
     /** Returns the permanent stored sequences of the counter {@code counterId}. Only those of former serial columns can share one. */
     public List<SequenceDefinition> listStoredSequences(long counterId) {
         return Collections.unmodifiableList(storedSequencesByCounterId.get(counterId));
-    }
-
-    /** Returns the permanent serial columns that take the values of the counter {@code counterId}. */
-    public List<SerialColumn> listSerialColumns(long counterId) {
-        return Collections.unmodifiableList(serialColumnsByCounterId.get(counterId));
     }
 
     public Optional<RelationDefinition> findByOid(long oid) {

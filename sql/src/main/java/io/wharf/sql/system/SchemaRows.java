@@ -150,7 +150,7 @@ final class SchemaRows {
                     .listRows(this::isListed, listRows("pg_class"), listRows("pg_constraint"));
         }
         if (tableName.equals("pg_depend")) {
-            DependencyRows dependencies = new DependencyRows(catalog, oids, cluster.getLockedRelationIds());
+            DependencyRows dependencies = new DependencyRows(catalog, oids);
             catalog.getRelations().stream()
                     .filter(relation -> isListed(relation.schemaName()))
                     .map(relation -> PartitionRows.inheritConstraints(catalog, relation))

@@ -97,7 +97,6 @@ public final class SystemRows {
                 * rows.size()
                 * table.columns().size());
         UserObjectNames names = new UserObjectNames(catalog, searchPath);
-        Set<Long> lockedTableIds = cluster.getLockedRelationIds();
         List<ColumnVector> vectors = new ArrayList<>();
         for (ColumnDefinition column : table.columns()) {
             String defaultText = column.missingValueText();
@@ -109,7 +108,7 @@ public final class SystemRows {
                 builder.appendValue(
                         switch (value) {
                             case Integer number -> (Object) number.longValue();
-                            case String text -> names.expandReferences(text, lockedTableIds);
+                            case String text -> names.expandReferences(text);
                             case null, default -> value;
                         });
             }

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Converts between types or functions and their names under one search path. */
 public record UserObjectNames(SchemaCatalog catalog, List<String> searchPath) {
@@ -79,11 +78,6 @@ public record UserObjectNames(SchemaCatalog catalog, List<String> searchPath) {
 
     /** Returns stored text with names in place of its {@link ObjectReferences} and {@link SequenceReferences}. */
     public String expandReferences(String sql) {
-        return expandReferences(sql, Set.of());
-    }
-
-    /** See {@link RelationIndex#getDisplayedSequence} for {@code lockedTableIds}. */
-    String expandReferences(String sql, Set<Long> lockedTableIds) {
         String expanded = sql;
         try {
             if (ObjectReferences.streamIds(sql)
@@ -98,8 +92,6 @@ public record UserObjectNames(SchemaCatalog catalog, List<String> searchPath) {
                         expanded,
                         reference -> Optional.ofNullable(SequenceReferences.findId(reference))
                                 .flatMap(RelationIndex.of(catalog)::findSequence)
-                                .map(sequence ->
-                                        RelationIndex.of(catalog).getDisplayedSequence(sequence, lockedTableIds))
                                 .map(this::formatRegclass)
                                 .orElse(null));
             }
