@@ -185,6 +185,30 @@ class RestoreCompletenessTest extends AccessTestBase {
         assertThat(local.queryValue("SELECT nextval('numbers')")).isEqualTo("11");
     }
 
+    @ParameterizedTest
+    @CsvSource({"TABLE, 1, %s", "TEMP TABLE, 1, %s", "TABLE, -3, %s", "TABLE, 1, abs(%s) + 7"})
+    void pastCloneContinuesAnOwnedSequenceThatHasBeenRestarted(String tableKind, int increment, String defaultFormat) {
+        local.execute("""
+                CREATE TABLE parcels (id int PRIMARY KEY); CREATE SEQUENCE ids INCREMENT %d OWNED BY parcels.id;
+                ALTER TABLE parcels ALTER id SET DEFAULT %s; INSERT INTO parcels SELECT FROM generate_series(1, 100);
+                GRANT SELECT ON parcels TO PUBLIC; GRANT USAGE ON ids TO PUBLIC; GRANT CREATE ON SCHEMA public TO PUBLIC""".formatted(increment, defaultFormat.formatted("nextval('ids')")));
+        String version = readVersion();
+        String cloneSql =
+                "CREATE %s IF NOT EXISTS copied CLONE parcels FOR VERSION AS OF %s".formatted(tableKind, version);
+        local.execute("TRUNCATE parcels RESTART IDENTITY");
+
+        first.execute(cloneSql);
+        first.execute(cloneSql);
+        first.execute("INSERT INTO copied SELECT FROM generate_series(1, 50)");
+        assertThat(first.queryValue("SELECT count(DISTINCT id) FROM copied")).isEqualTo("150");
+        assertThat(local.queryValue("SELECT abs(nextval('ids'))")).isEqualTo("1");
+
+        first.execute("SELECT setval('copied_id_seq', %d); DROP TABLE copied".formatted(1_000_000 * increment));
+        assertThat(first.query("SELECT sequencename FROM pg_sequences")).containsExactly("ids");
+        local.execute("RESTORE TABLE parcels TO VERSION AS OF " + version);
+        assertThat(local.queryValue("SELECT abs(nextval('ids')) < 100000")).isEqualTo("true");
+    }
+
     @Test
     void defaultNeverNamesADroppedSequence() {
         local.execute(

@@ -398,6 +398,27 @@ class DumpTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            TRUNCATE tickets; SELECT setval('tickets_id_seq', 1); CREATE TABLE old_tickets CLONE tickets FOR VERSION AS OF :version
+            CREATE TABLE old_tickets CLONE tickets; TRUNCATE tickets RESTART IDENTITY
+            """)
+    @KnownIssue(failurePattern = "old_tickets_pkey")
+    void cloneOfARestoredTableContinuesAfterAResetOfItsSource(String cloneSql) {
+        Target source = wharfSource.createDatabase();
+        source.runClient(
+                "psql",
+                "-Xc",
+                "CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO tickets SELECT FROM generate_series(1, 10)");
+        Target copy = copyDatabase(source, wharfSource, "plain", "");
+        String version = copy.runClient("psql", "-XAtc", "SELECT current_version FROM wharf_history")
+                .strip();
+        copy.runClient("psql", "-Xc", cloneSql.replace(":version", version));
+
+        assertThat(copy.runClient("psql", "-XAtqc", "INSERT INTO old_tickets DEFAULT VALUES RETURNING id > 10"))
+                .isEqualTo("t\n");
+    }
+
+    @ParameterizedTest
     @CsvSource({"--if-exists", "--exit-on-error"})
     void cleanRestoreReplacesCopiesOfASerialColumn(String restoreOption) {
         Target wharf = wharfSource.createDatabase();

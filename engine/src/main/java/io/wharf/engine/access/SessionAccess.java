@@ -367,11 +367,7 @@ public final class SessionAccess {
                         SequenceChanges.completeChanges(restored.keepLaterCounters(ddl), environment.catalog(), format)
                                 .changes()
                                 .stream()
-                                .map(change -> separateGenerators(
-                                        change,
-                                        command instanceof Command.CloneTable,
-                                        environment.catalog(),
-                                        transaction))
+                                .map(change -> separateGenerators(change, command, environment.catalog(), transaction))
                                 .flatMap(change -> new InitialAccessLists(this, principal, environment.catalog())
                                         .addOwnership(change, ddl.commandTag()))
                                 .map(change -> restored.addRowSecurity(change, command))
@@ -443,13 +439,21 @@ public final class SessionAccess {
     }
 
     private SchemaChange separateGenerators(
-            SchemaChange change, boolean isClone, SchemaCatalog catalog, Transaction transaction) {
+            SchemaChange change, Command command, SchemaCatalog catalog, Transaction transaction) {
+        if (change instanceof SchemaChange.CreateRelation(SequenceDefinition sequence)
+                && command instanceof Command.CloneTable clone
+                && !clone.change().commandTag().equals(Command.CloneTable.RESTORE_TAG)) {
+            // The sequence of a clone has a past counter of its source, to which RESTORE TABLE can return.
+            return new SchemaChange.CreateRelation(
+                    getGenerators(principal, readCurrentObjects(catalog, transaction, false))
+                            .forkSequence(sequence));
+        }
         if (!(change instanceof SchemaChange.CreateRelation(TableDefinition table))
                 || table.identities().isEmpty()) {
             return change;
         }
         return new SchemaChange.CreateRelation(getGenerators(principal, readCurrentObjects(catalog, transaction, false))
-                .separateGenerators(table, isClone));
+                .separateGenerators(table, command instanceof Command.CloneTable));
     }
 
     /** Gives the table of {@code write}, in transactions of their own, new generators for those that it may not share. */

@@ -201,6 +201,21 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                 .map(AccessList::owner);
     }
 
+    /** Returns {@code sequence} with a new counter, which starts after every value of its current counter so far. */
+    SequenceDefinition forkSequence(SequenceDefinition sequence) {
+        SequenceDefinition.Options options = sequence.options();
+        return sequence.withOptions(
+                new SequenceDefinition.Options(
+                        options.type(),
+                        deriveCounterId(options.counterId(), sequence.id()),
+                        options.start(),
+                        readNextValue(sequence.createGenerator()),
+                        options.increment(),
+                        options.minValue(),
+                        options.maxValue()),
+                sequence.owningColumn());
+    }
+
     private List<Use> listSourceUses(long counterId) {
         return listUses(counterId).stream().filter(this::isSource).toList();
     }
@@ -223,18 +238,24 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
 
     /** The result starts above every value of {@code identity} so far. An equal {@code seed} yields the same counter, as each run of one statement needs. */
     private Identity forkGenerator(Identity identity, long seed) {
-        long counterId = Hashing.murmur3_128()
+        return identity.withCounter(
+                        deriveCounterId(identity.counterId(), seed),
+                        readNextValue(identity.createGenerator(new ColumnDefinition(0, "", SqlType.BIGINT, true))))
+                .withSource(0, false);
+    }
+
+    private static long deriveCounterId(long counterId, long seed) {
+        return Hashing.murmur3_128()
                         .newHasher()
                         .putLong(seed)
-                        .putLong(identity.counterId())
+                        .putLong(counterId)
                         .hash()
                         .asLong()
                 >>> 1;
-        Generator.State state = database.getGenerators()
-                .readState(identity.createGenerator(new ColumnDefinition(0, "", SqlType.BIGINT, true)));
-        return identity.withCounter(
-                        counterId,
-                        LongMath.saturatedAdd(state.lastValue(), state.isCalled() ? identity.increment() : 0))
-                .withSource(0, false);
+    }
+
+    private long readNextValue(Generator generator) {
+        Generator.State state = database.getGenerators().readState(generator);
+        return LongMath.saturatedAdd(state.lastValue(), state.isCalled() ? generator.increment() : 0);
     }
 }

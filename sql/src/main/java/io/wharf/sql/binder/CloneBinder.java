@@ -15,6 +15,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.RowSecurity;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.ViewDefinition;
@@ -54,14 +55,21 @@ final class CloneBinder {
         }
         CreateBinder creator = new CreateBinder(context);
         TableDefinition target = copyDefinition(source, creator.defineEmptyTable(clone.relation()));
+        Map<Long, SequenceDefinition> sequencesByPastId = Map.of();
         if (pastTable != null) {
-            target = new PastReferences(context, pastTable, target, notices).cloneDefaults();
+            PastReferences references = new PastReferences(context, pastTable, target, notices);
+            sequencesByPastId = references.copyRestartedSequences();
+            target = references.cloneDefaults(sequencesByPastId);
         }
         Command.ChangeSchema create =
                 creator.createRelation("CREATE TABLE", target, clone.relation().ifNotExists());
         notices.addAll(create.notices());
+        List<SchemaChange> changes = new ArrayList<>(create.changes());
+        if (!changes.isEmpty()) {
+            sequencesByPastId.values().forEach(sequence -> changes.add(new SchemaChange.CreateRelation(sequence)));
+        }
         return new Command.CloneTable(
-                new Command.ChangeSchema(create.commandTag(), create.changes(), notices),
+                new Command.ChangeSchema(create.commandTag(), changes, notices),
                 source.id(),
                 target.id(),
                 RowSecurity.NONE);

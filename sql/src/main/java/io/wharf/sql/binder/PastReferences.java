@@ -25,9 +25,11 @@ import io.wharf.sql.system.RelationIndex;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -189,9 +191,50 @@ final class PastReferences {
                                                 "Restore the table of that sequence first, or use CREATE TABLE ... CLONE with AS OF.")));
     }
 
-    /** Returns the target without the defaults whose sequences have been dropped. */
-    TableDefinition cloneDefaults() {
-        return target.mapColumns(column -> mapDefault(column, id -> findSequenceId(id, this::findSuccessor))
+    /**
+     * Returns a sequence of the clone for each stored one that the past table owned and used, and that has been restarted since.
+     * It has the past counter, which the engine replaces with a new one that continues it.
+     *
+     * @return the new sequences by the ids of the past ones
+     */
+    Map<Long, SequenceDefinition> copyRestartedSequences() {
+        Map<Long, SequenceDefinition> copiesByPastId = new TreeMap<>();
+        Predicate<String> isUsed = name -> ObjectNames.findOwner(catalog, target.schemaName(), name)
+                        .isPresent()
+                || copiesByPastId.values().stream().anyMatch(copy -> copy.name().equals(name));
+        for (ColumnDefinition column : target.columns()) {
+            for (long id : SequenceReferences.listIds(column)) {
+                if (!copiesByPastId.containsKey(id)
+                        && pastCatalog.findRelation(id).orElse(null) instanceof SequenceDefinition sequence
+                        && sequence.isOwnedByTable(past.id())
+                        && RelationIndex.of(catalog)
+                                .findSequence(id)
+                                .filter(current -> current.options().counterId()
+                                        != sequence.options().counterId())
+                                .isPresent()) {
+                    copiesByPastId.put(
+                            id,
+                            new SequenceDefinition(
+                                    GeneratedIds.generateId(),
+                                    target.schemaName(),
+                                    ObjectNames.generateName(target.name(), column.name(), "seq", isUsed),
+                                    sequence.options(),
+                                    new SequenceDefinition.OwningColumn(target.id(), column.id()),
+                                    false,
+                                    Map.of()));
+                }
+            }
+        }
+        return copiesByPastId;
+    }
+
+    /** Returns the target with defaults on the sequences in {@code copiesByPastId}, and without those whose sequences have been dropped. */
+    TableDefinition cloneDefaults(Map<Long, SequenceDefinition> copiesByPastId) {
+        return target.mapColumns(column -> mapDefault(
+                        column,
+                        id -> Optional.ofNullable(copiesByPastId.get(id))
+                                .map(SequenceDefinition::id)
+                                .or(() -> findSequenceId(id, this::findSuccessor)))
                 .orElseGet(() -> {
                     notices.add("the default of column \"%s\" is not copied, because its sequence has been dropped"
                             .formatted(column.name()));
