@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.client.config.ClientOverrideConfiguration;
@@ -16,7 +17,11 @@ import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadRequest;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 
 /** How the SDK repeats throttled and failed requests. No attempt starts later than {@code timeout} after the first. */
 record RetryPolicy(int maxAttemptCount, Duration firstDelay, Duration maxDelay, Duration timeout) {
@@ -50,23 +55,32 @@ record RetryPolicy(int maxAttemptCount, Duration firstDelay, Duration maxDelay, 
                 .build();
     }
 
-    /** Reads an XML body before its parser does, which reports some lost connections with an exception that is not retried. */
+    /** Reads an XML body before its parser does, which takes an empty one as a success, and does not retry some lost connections. */
     private static final class XmlBodyReader implements ExecutionInterceptor {
+        private static final Set<Class<?>> REQUEST_CLASSES = Set.of(
+                CompleteMultipartUploadRequest.class,
+                CopyObjectRequest.class,
+                CreateMultipartUploadRequest.class,
+                DeleteObjectsRequest.class,
+                ListObjectsV2Request.class);
+
         @Override
         public Optional<InputStream> modifyHttpResponseContent(
                 Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
             // The status of an error response is final even without its body.
-            if (context.request() instanceof GetObjectRequest
+            if (!REQUEST_CLASSES.contains(context.request().getClass())
                     || !context.httpResponse().isSuccessful()) {
                 return context.responseBody();
             }
-            return context.responseBody().map(body -> {
-                try (body) {
-                    return new ByteArrayInputStream(body.readAllBytes());
-                } catch (IOException exception) {
-                    throw RetryableException.create("cannot read the response's body", exception);
+            try (InputStream body = context.responseBody().orElseGet(InputStream::nullInputStream)) {
+                byte[] content = body.readAllBytes();
+                if (content.length == 0) {
+                    throw RetryableException.create("the response ends before its XML body");
                 }
-            });
+                return Optional.of(new ByteArrayInputStream(content));
+            } catch (IOException exception) {
+                throw RetryableException.create("cannot read the response's body", exception);
+            }
         }
     }
 

@@ -19,6 +19,8 @@ final class FaultyProxy implements AutoCloseable {
         DISCONNECT,
         /** Forwards the response's headers, and ignores {@code responseBytes}. */
         DISCONNECT_BEFORE_BODY,
+        /** The same, with headers that leave the end of the body to the end of the connection. */
+        DISCONNECT_BEFORE_UNFRAMED_BODY,
         STALL,
         /** Stops reading the request, and keeps the connection open even after the server has closed it. */
         STALL_REQUEST
@@ -92,6 +94,13 @@ final class FaultyProxy implements AutoCloseable {
                     int headerLength =
                             new String(buffer, 0, length, StandardCharsets.ISO_8859_1).indexOf("\r\n\r\n") + 4;
                     client.getOutputStream().write(buffer, 0, headerLength);
+                    return;
+                }
+                if (fault.action() == Action.DISCONNECT_BEFORE_UNFRAMED_BODY
+                        && remainingBytes.get() == fault.responseBytes()) {
+                    client.getOutputStream()
+                            .write("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n"
+                                    .getBytes(StandardCharsets.ISO_8859_1));
                     return;
                 }
                 int forwardedLength = Math.clamp(remainingBytes.getAndAdd(-length), 0, length);

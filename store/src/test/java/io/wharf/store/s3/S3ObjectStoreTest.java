@@ -272,7 +272,10 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         "POST \\S*uploads, DISCONNECT",
         "GET \\S*list-type, DISCONNECT_BEFORE_BODY",
         "POST \\S*uploads, DISCONNECT_BEFORE_BODY",
-        "POST \\S*uploadId, DISCONNECT_BEFORE_BODY"
+        "POST \\S*uploadId, DISCONNECT_BEFORE_BODY",
+        "GET \\S*list-type, DISCONNECT_BEFORE_UNFRAMED_BODY",
+        "POST \\S*uploads, DISCONNECT_BEFORE_UNFRAMED_BODY",
+        "POST \\S*uploadId, DISCONNECT_BEFORE_UNFRAMED_BODY"
     })
     void repeatsRequestWhoseXmlResponseIsTruncated(String requestPattern, Action action, @TempDir Path directory)
             throws IOException {
