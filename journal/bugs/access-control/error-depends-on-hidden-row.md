@@ -27,11 +27,22 @@ and a `RANGE` offset. A model-run developer then compared lookups of extreme hid
 - A fence for every date operation would make each policy with `due > now()` scan. So `DateRangeChecks` traces the operand to table columns. Each execution evaluates the operation at 1000 BC and at the year 99999,
   and searches those columns for a value outside that range. The fences apply if that fails or finds one, or if the operand cannot be traced. Neither check depends on the reader's conditions.
 
+**Third fix.** A model-run tester of the second fix found three regressions.
+
+- The fence computed all output columns for all visible rows, so a key lookup in a nested view failed on another row. Columns with a subquery or a date operation caused a fence although no removal needed them.
+  `BarrierFences.hoistColumns` now moves each column that is not leakproof above a barrier that may need a fence, and repeats the analysis on the rest. Only a role with hidden rows runs that plan.
+- A file with `infinity` is never pruned, so each search for outliers read the column. The search is now a count, which gets a summary. It excludes infinity with `<>`, because a second bound left the count without a summary.
+- `DateRangeChecks.traceValue` took exponential time on nested branches. It now traces each operation once, and chooses the fence after 500.
+
+**Open.** A hidden group can decide the error of a fallible aggregate, such as `sum(amount / quantity)`, or of a column below `DISTINCT`, `UNION` or a window. Such a view keeps its fence, so a lookup scans, and fails on another visible group.
+Hoisting was tried on it, and moves only the expressions above the aggregate. Running the unfenced plan after an error of the fenced one would identify the hidden group again.
+`QueryKnownIssuesTest.lookupInAFencedViewSkipsTheAggregatesOfOtherGroups` is expected to fail.
+
 **Limit.** The analysis assumes that a column of up to 2,000 nodes is deferred, although `ProjectionSplitter` applies that limit after inlining other columns. Exhaustion of memory or time is not classified.
 
 **Cost.** A fenced key lookup is a scan: 0.7 s instead of 1 ms on 2 million rows. It also fails where PostgreSQL's lookup skips the failing row. A function without a failure rule causes a fence even if it cannot fail.
 A policy that casts a setting costs one further query for each statement, and an uncorrelated subquery that can fail runs twice.
 A date operation costs two searches for each column and statement. On 2 million rows, a view with two such columns answered a warm key lookup in 1.5 to 7 ms, and before in 1.5 to 5 ms, on a busy machine; the first lookup took 0.9 s instead of 0.2 s, since it loads the columns.
-A view is fenced if it joins or filters an inner view with a fallible aggregate or scalar subquery, even if the reader omits that column.
+A view is fenced if it joins or filters an inner view with a fallible aggregate, even if the reader omits that column.
 
-**Test.** `ViewErrorTest` and `ExtremeHiddenRowTest` for the errors, and `PolicySearchTest` for the searches. `TotalFunctionTest` runs every leakproof call and cast on the extreme values of its types, and shows that the date operations fail only at the ends of their range.
+**Test.** `ViewErrorTest` and `ExtremeHiddenRowTest` for the errors, and `PolicySearchTest` and `NestedViewLookupTest` for the searches. `TotalFunctionTest` runs every leakproof call and cast on the extreme values of its types, and shows that the date operations fail only at the ends of their range.

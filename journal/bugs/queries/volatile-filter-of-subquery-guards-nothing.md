@@ -9,3 +9,6 @@
 **Fix.** It keeps those too. They then use no function index.
 
 **Test.** `volatile_conditions.sql` in `DifferentialTest`.
+
+**Regression.** A model-run tester of the fix found that a computed key, such as `id = $1 + 1`, scanned a view with a volatile condition, and that `id + 0 = 1` no longer guarded a cast in that condition.
+`Planner.compileFilter` now retains a condition only if a fallible part of it reads the filtered rows, and pushes a copy that discards errors. `NestedViewLookupTest` shows both.

@@ -97,6 +97,11 @@ class ExtremeHiddenRowTest extends EngineTestBase {
                 """
                 WITH computed AS MATERIALIZED (SELECT id, tenant, code::int AS value FROM samples)
                 SELECT id, value FROM (SELECT id, tenant, max(value) AS value FROM computed GROUP BY 1, 2) maxima JOIN tenants USING (tenant)""",
+                joined.formatted("(SELECT count(*) + total FROM tenants) + total"),
+                joined.formatted("(SELECT sum(samples.total * tenant * 2) FROM tenants)"),
+                joined.formatted("EXISTS (SELECT FROM tenants WHERE tenant = total + 1)"),
+                joined.formatted("greatest(due, valid_to)::timestamp"),
+                "SELECT id, value FROM (SELECT id, tenant, extract(year FROM due) AS value FROM doubled) computed WHERE tenant = 1",
                 "SELECT id FROM sums WHERE value = 2",
                 "SELECT id, value FROM years JOIN tenants USING (tenant)",
                 "SELECT id, value FROM codes JOIN tenants USING (tenant)"));

@@ -115,6 +115,7 @@ final class TestCluster implements AutoCloseable {
     private final boolean hasColumnCache;
     private final Closer closer = Closer.create();
     private final List<CommitService> commitServices = new ArrayList<>();
+    private final List<LocalExecutor> localExecutors = new ArrayList<>();
     private final List<Engine> engines = new ArrayList<>();
 
     /** With {@code group}, node 1 divides its writes among that group's workers, and files are small. */
@@ -152,6 +153,14 @@ final class TestCluster implements AutoCloseable {
 
     Engine getEngine(int nodeIndex) {
         return engines.get(nodeIndex);
+    }
+
+    CommitService getCommitService(int nodeIndex) {
+        return commitServices.get(nodeIndex);
+    }
+
+    LocalExecutor getLocalExecutor(int nodeIndex) {
+        return localExecutors.get(nodeIndex);
     }
 
     Catalog getCatalog() {
@@ -296,6 +305,7 @@ final class TestCluster implements AutoCloseable {
                 new EngineOptions(nodeId, groupName, fileDirectory, writeLimits, sessionLimits));
         closer.register(engine::close);
         commitServices.add(commitService);
+        localExecutors.add(executor);
         engines.add(engine);
     }
 }

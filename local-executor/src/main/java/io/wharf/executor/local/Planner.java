@@ -314,9 +314,27 @@ final class Planner {
             (isRetained ? retained : pushed).add(conjunct);
         }
         boolean hasVolatileGuard = !retained.isEmpty();
-        conditions.forEach(
-                condition -> (hasVolatileGuard && Fallibility.canFail(condition) ? retained : pushed).add(condition));
+        for (Expression condition : conditions) {
+            if (!hasVolatileGuard || !canFailOnColumns(condition, filter.outputs())) {
+                pushed.add(condition);
+                continue;
+            }
+            retained.add(condition);
+            if (!hasCorrelatedSubquery(condition)) {
+                pushed.add(ErrorCapture.relaxCondition(condition));
+            }
+        }
         return appendFilters(compilePlan(filter.input(), pushed), retained);
+    }
+
+    /** Returns whether a fallible part of {@code condition} reads one of {@code columns}. A computed key, such as {@code $1 + 1}, reads none. */
+    private static boolean canFailOnColumns(Expression condition, List<Symbol> columns) {
+        return Fallibility.canFail(condition)
+                && Expressions.anyMatch(
+                        condition,
+                        part -> Fallibility.isFallibleNode(part)
+                                && (!Collections.disjoint(Expressions.getReferencedSymbols(part), columns)
+                                        || Expressions.anyMatch(part, Expression.LetValue.class::isInstance)));
     }
 
     private Operator compileProject(Plan.Project project, List<Expression> conditions) {

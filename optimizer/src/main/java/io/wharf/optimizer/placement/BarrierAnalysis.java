@@ -86,8 +86,8 @@ final class BarrierAnalysis {
         return fallibleConstants;
     }
 
-    /** Returns the conditions that {@link DateRangeChecks#getOutlierSearches} describes. */
-    Set<Expression> getOutlierSearches() {
+    /** Returns the queries that {@link DateRangeChecks#getOutlierSearches} describes. */
+    Set<Plan> getOutlierSearches() {
         return dateRanges.getOutlierSearches();
     }
 

@@ -1,5 +1,6 @@
 package io.wharf.optimizer.placement;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import io.wharf.data.SqlType;
 import io.wharf.data.ValueSizes;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,7 @@ public final class BarrierFences {
     /** The barriers that one execution must fence. */
     public enum Scope {
         NONE,
-        /** Those below which the removal of a row can fail on its values. */
+        /** Those below which the removal of a row can fail on its values. From this scope on, the columns that no removal needs are computed above their barrier. */
         FALLIBLE_BARRIERS,
         /** Also those with a join or a subquery, whose hidden rows could meet the large values of another relation. */
         JOINING_BARRIERS,
@@ -49,13 +51,13 @@ public final class BarrierFences {
     /** The parts of the barriers' conditions that read no column and can fail, such as the cast of a setting. */
     private final Set<Expression> fallibleConstants = new LinkedHashSet<>();
 
-    /** The conditions that a table has a date on which an operation below a barrier may fail. */
-    private final Set<Expression> outlierSearches = new LinkedHashSet<>();
+    /** The queries for the dates on which an operation below a barrier may fail. */
+    private final Set<Plan> outlierSearches = new LinkedHashSet<>();
 
     private final ComputedValueSizes valueSizes;
 
-    public BarrierFences(Plan plan) {
-        this.plan = plan;
+    public BarrierFences(Plan original) {
+        this.plan = hoistColumns(original);
         this.valueSizes = new ComputedValueSizes(plan);
         List<BarrierAnalysis> barriers = new ArrayList<>();
         Plans.forEachNode(plan, node -> {
@@ -70,9 +72,42 @@ public final class BarrierFences {
         if (valueSizes.combinesRelations() && Plans.containsNode(plan, node -> hidesRows(node) && hasJoin(node))) {
             this.minScope = Scope.JOINING_BARRIERS;
         } else {
-            this.minScope =
-                    barriers.stream().anyMatch(BarrierAnalysis::failsOnValues) ? Scope.FALLIBLE_BARRIERS : Scope.NONE;
+            this.minScope = !plan.equals(original) || barriers.stream().anyMatch(BarrierAnalysis::failsOnValues)
+                    ? Scope.FALLIBLE_BARRIERS
+                    : Scope.NONE;
         }
+    }
+
+    /**
+     * Moves the columns of each barrier that may need a fence above that barrier. There they cause no fence, and a fence that
+     * has another cause does not compute them for the rows that the reader omits.
+     */
+    private static Plan hoistColumns(Plan plan) {
+        Supplier<SymbolUsage> usage = Suppliers.memoize(() -> new SymbolUsage(plan));
+        // The executors recognize the copies of a subquery by their equality.
+        Map<Plan, Plan> resultsByBarrier = new HashMap<>();
+        return Plans.rewrite(
+                plan,
+                node -> node instanceof Plan.SecurityBarrier barrier && hidesRows(barrier)
+                        ? resultsByBarrier.computeIfAbsent(barrier, _ -> hoistBarrierColumns(barrier, usage))
+                        : node);
+    }
+
+    private static Plan hoistBarrierColumns(Plan.SecurityBarrier barrier, Supplier<SymbolUsage> usage) {
+        BarrierAnalysis analysis = new BarrierAnalysis(barrier);
+        if (!analysis.failsOnValues() && analysis.getOutlierSearches().isEmpty()) {
+            return barrier;
+        }
+        DeferredRows rows = ColumnDeferral.hoistColumns(barrier, usage.get());
+        if (rows.definitions().isEmpty()) {
+            // The rewrite may still have replaced a fallible column that the reader omits by NULL.
+            BarrierAnalysis remaining = new BarrierAnalysis((Plan.SecurityBarrier) rows.rows());
+            if (remaining.failsOnValues() == analysis.failsOnValues()
+                    && remaining.getOutlierSearches().equals(analysis.getOutlierSearches())) {
+                return barrier;
+            }
+        }
+        return rows.computeColumns(barrier.outputs(), usage.get()).selectOutputs(barrier.outputs());
     }
 
     /** Returns whether {@code plan} has a barrier that may remove rows. */
@@ -91,10 +126,13 @@ public final class BarrierFences {
 
     /** Returns the query for the argument of {@link #selectScope}, if that needs one. If it fails, the scope is {@link Scope#ALL_BARRIERS}. */
     public Optional<Plan> createConstantsQuery() {
-        List<Expression> row = Streams.concat(
-                        valueSizes.getConstants().stream(), outlierSearches.stream(), fallibleConstants.stream())
-                .toList();
         SymbolAllocator symbols = SymbolAllocator.startAfter(plan);
+        List<Expression> row = Streams.concat(
+                        valueSizes.getConstants().stream(),
+                        outlierSearches.stream()
+                                .map(search -> createRowTest(search, symbols.createSymbol(SqlType.BIGINT))),
+                        fallibleConstants.stream())
+                .toList();
         return row.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Plan.Project(
@@ -102,6 +140,17 @@ public final class BarrierFences {
                         row.stream()
                                 .map(value -> new Plan.Assignment(symbols.createSymbol(value.type()), value))
                                 .toList()));
+    }
+
+    /** Returns the condition that {@code search} has a row. Unlike EXISTS, a count gets a summary if infinite dates prevent the pruning of files. */
+    private static Expression createRowTest(Plan search, Symbol rowCount) {
+        Plan.AggregateCall count = new Plan.AggregateCall(
+                rowCount, FunctionCatalog.resolveAggregate("count", List.of()), List.of(), false, null, List.of());
+        return new Expression.Comparison(
+                ComparisonOperator.GREATER,
+                new Expression.ScalarSubquery(
+                        SqlType.BIGINT, new Plan.Aggregate(search, List.of(), List.of(List.of()), List.of(count))),
+                new Expression.Constant(SqlType.BIGINT, 0L));
     }
 
     /** Returns the scope of the execution for which {@link #createConstantsQuery} has yielded {@code constants}. */

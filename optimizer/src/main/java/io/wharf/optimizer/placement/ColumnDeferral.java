@@ -29,18 +29,28 @@ final class ColumnDeferral {
 
     private final SymbolUsage usage;
     private final @Nullable Speculation speculation;
+
+    /** Whether this serves {@link #hoistColumns}. It then keeps barriers, subqueries and common tables, and moves each column that is not leakproof. */
+    private final boolean isHoisting;
+
     private final Map<Integer, DeferredTable> tablesById = new HashMap<>();
 
     /** The executors recognize the copies of a subquery, which must choose the same rows among ties, by their equality. */
     private final Map<Plan, Plan> rewrittenSubqueries = new HashMap<>();
 
-    private ColumnDeferral(SymbolUsage usage, @Nullable Speculation speculation) {
+    private ColumnDeferral(SymbolUsage usage, @Nullable Speculation speculation, boolean isHoisting) {
         this.usage = usage;
+        this.isHoisting = isHoisting;
         this.speculation = speculation;
     }
 
     static Plan deferColumns(Plan plan, SymbolUsage usage, @Nullable Speculation speculation) {
-        return new ColumnDeferral(usage, speculation).rewriteQuery(plan);
+        return new ColumnDeferral(usage, speculation, false).rewriteQuery(plan);
+    }
+
+    /** Returns a barrier with the rows of {@code barrier}, and the columns that can be computed above it, where they read no hidden row. */
+    static DeferredRows hoistColumns(Plan.SecurityBarrier barrier, SymbolUsage usage) {
+        return new ColumnDeferral(usage, null, true).rewriteNode(barrier, Set.of(), false);
     }
 
     private Plan rewriteQuery(Plan query) {
@@ -63,9 +73,21 @@ final class ColumnDeferral {
      * @param isRepeated whether a later node may repeat a row before its other columns are computed
      */
     private DeferredRows rewriteNode(Plan original, Set<Symbol> required, boolean isRepeated) {
-        Plan plan = Plans.mapExpressions(original, this::rewriteSubqueries);
+        Plan plan = isHoisting ? original : Plans.mapExpressions(original, this::rewriteSubqueries);
         DeferredRows result = switch (plan) {
             case Plan.Project project -> rewriteProject(project, required, isRepeated);
+            case Plan.SecurityBarrier _ when isHoisting -> rewriteInput(plan, Set.of(), isRepeated);
+            case Plan.With with
+            when isHoisting -> {
+                DeferredRows input = rewriteNode(with.input(), required, isRepeated);
+                // A subquery may scan a common table, so it stays in the scope of that table.
+                input = input.computeColumns(
+                        input.definitions().keySet().stream()
+                                .filter(input::hasSubquery)
+                                .toList(),
+                        usage);
+                yield new DeferredRows(new Plan.With(with.tables(), input.rows()), input.definitions());
+            }
             case Plan.SecurityBarrier barrier ->
                 rewriteProject(
                         new Plan.Project(barrier.input(), Plans.passSymbols(usage.listLiveOutputs(barrier))),
@@ -104,20 +126,22 @@ final class ColumnDeferral {
         Set<Symbol> requiredInputs = new HashSet<>();
         for (Plan.Assignment assignment : project.assignments()) {
             if (usage.isLive(assignment.symbol())
-                    && (required.contains(assignment.symbol()) || !ProjectionSplitter.isMovable(assignment, usage))) {
+                    && (required.contains(assignment.symbol())
+                            || !ProjectionSplitter.isMovable(assignment, usage, isHoisting))) {
                 fixedSymbols.add(assignment.symbol());
                 requiredInputs.addAll(SymbolUsage.findUnconditionalReads(assignment.expression()));
             }
         }
         // A projection can stand for the barrier below it, unless a leakproof condition on its outputs could leak once
         // they are inlined.
-        Plan input = project.input() instanceof Plan.SecurityBarrier barrier
+        Plan input = !isHoisting
+                        && project.input() instanceof Plan.SecurityBarrier barrier
                         && project.assignments().stream()
                                 .allMatch(assignment -> !usage.isLive(assignment.symbol())
                                         || Fallibility.isLeakproof(assignment.expression()))
                 ? barrier.input()
                 : project.input();
-        return new ProjectionSplitter(rewriteNode(input, requiredInputs, isRepeated), usage)
+        return new ProjectionSplitter(rewriteNode(input, requiredInputs, isRepeated), usage, isHoisting)
                 .splitAssignments(
                         project.assignments(),
                         fixedSymbols,

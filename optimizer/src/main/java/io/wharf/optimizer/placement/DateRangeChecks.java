@@ -16,6 +16,7 @@ import io.wharf.sql.plan.Symbol;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,19 +34,25 @@ final class DateRangeChecks {
     private static final long MIN_ORDINARY_DATE = LocalDate.of(-999, 1, 1).toEpochDay();
     private static final long MAX_ORDINARY_DATE = LocalDate.of(99_999, 1, 1).toEpochDay();
 
+    /** Nested branches with different operations multiply the checks. Beyond this count, a fence is cheaper. */
+    private static final int MAX_TRACED_OPERATION_COUNT = 500;
+
     private final Map<Symbol, Plan.TableScan> scansByColumn = new HashMap<>();
 
     /** The expressions among whose values are all values of a symbol, apart from NULL. */
     private final Map<Symbol, List<Expression>> sourcesBySymbol = new HashMap<>();
 
-    private final Set<Expression> outlierSearches = new LinkedHashSet<>();
+    private final Set<Plan> outlierSearches = new LinkedHashSet<>();
+
+    /** The operations that the current call of {@link #addChecks} has traced, each with one source as its operand. */
+    private final Set<Expression> tracedOperations = new HashSet<>();
 
     DateRangeChecks(Plan root) {
         Plans.forEachNode(root, this::recordSources);
     }
 
-    /** Returns conditions that read no outer row. If one is true, an operation that {@link #addChecks} has accepted may fail. */
-    Set<Expression> getOutlierSearches() {
+    /** Returns queries that read no outer row. If one has a row, an operation that {@link #addChecks} has accepted may fail. */
+    Set<Plan> getOutlierSearches() {
         return outlierSearches;
     }
 
@@ -54,6 +61,7 @@ final class DateRangeChecks {
      * Returns false if its operand cannot be traced to table columns and constants.
      */
     boolean addChecks(Expression operation, Consumer<Expression> constantConsumer) {
+        tracedOperations.clear();
         return operation.type().kind() == TypeKind.TIME
                 || traceValue(
                         operation,
@@ -118,8 +126,12 @@ final class DateRangeChecks {
                     acceptsInfinity,
                     constantConsumer);
         }
+        if (!tracedOperations.add(operation.apply(value))) {
+            return true;
+        }
         List<Expression> sources = listSources(value);
         return !sources.isEmpty()
+                && tracedOperations.size() <= MAX_TRACED_OPERATION_COUNT
                 && sources.stream()
                         .allMatch(source -> traceValue(source, operation, acceptsInfinity, constantConsumer));
     }
@@ -154,13 +166,13 @@ final class DateRangeChecks {
             List<Expression> conjuncts = new ArrayList<>(List.of(new Expression.Comparison(
                     isUpper ? ComparisonOperator.GREATER : ComparisonOperator.LESS, column, bound)));
             if (acceptsInfinity) {
+                // A second bound would make the window of the count's summary empty, so that none is built.
                 conjuncts.add(new Expression.Comparison(
-                        isUpper ? ComparisonOperator.LESS : ComparisonOperator.GREATER,
+                        ComparisonOperator.NOT_EQUAL,
                         column,
                         new Expression.Constant(type, isUpper ? infinity : -infinity)));
             }
-            outlierSearches.add(new Expression.Exists(
-                    Plans.addFilter(new Plan.TableScan(scan.table(), scan.columns(), null), conjuncts)));
+            outlierSearches.add(Plans.addFilter(new Plan.TableScan(scan.table(), scan.columns(), null), conjuncts));
         }
     }
 }

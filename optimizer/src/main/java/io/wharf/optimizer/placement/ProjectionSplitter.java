@@ -27,23 +27,29 @@ final class ProjectionSplitter {
 
     private final DeferredRows input;
     private final SymbolUsage usage;
+
+    /** Whether each subquery and each operation that is not leakproof is deferred, even if it fails only at the range limits. */
+    private final boolean isHoisting;
+
     private final Map<Symbol, Expression> computed = new LinkedHashMap<>();
     private final Map<Symbol, Expression> deferred = new HashMap<>();
 
     /** The column under which the result has each operand of the deferred columns. */
     private final Map<Expression, Expression> exportedOperands = new HashMap<>();
 
-    ProjectionSplitter(DeferredRows input, SymbolUsage usage) {
+    ProjectionSplitter(DeferredRows input, SymbolUsage usage, boolean isHoisting) {
         this.input = input;
+        this.isHoisting = isHoisting;
         this.usage = usage;
     }
 
-    /** A move changes how a subquery is joined. So it moves only if it divides, converts or reads a fallible column, and never into the key of a join. */
-    static boolean isMovable(Plan.Assignment assignment, SymbolUsage usage) {
+    /** A move changes how a subquery is joined. So it moves only if {@code isHoisting} or if it divides, converts or reads a fallible column, and never into the key of a join. */
+    static boolean isMovable(Plan.Assignment assignment, SymbolUsage usage, boolean isHoisting) {
         Expression value = assignment.expression();
         return Expressions.isRepeatable(value)
                 || (Determinism.isRepeatable(value)
-                        && (Plans.containsNode(
+                        && (isHoisting
+                                || Plans.containsNode(
                                         new Plan.Values(List.of(), List.of(List.of(value))),
                                         node -> Plans.getExpressions(node).stream()
                                                 .anyMatch(Fallibility::mayRejectInput))
@@ -102,6 +108,7 @@ final class ProjectionSplitter {
         Set<Symbol> operands = Expressions.getReferencedSymbols(value);
         return !operands.isEmpty()
                 && (Fallibility.canFail(value)
+                        || (isHoisting && !Fallibility.isLeakproof(value))
                         || !Expressions.isRepeatable(value)
                         || operands.stream().anyMatch(input::isDeferred))
                 && Expressions.countNodes(input.inlineDefinitions(value)) <= MAX_INLINED_NODE_COUNT;
