@@ -11,6 +11,12 @@
 whether the column is on a nullable side. `Aggregation.rewriteOverGroups` refuses each such call, also if its arguments are grouped.
 
 **Fix.** A grouped call is refused only if it, or a computed part of an argument, is a key; `FormatGateTest` shows that. A column of a domain is refused only if `NullExtendedSymbols` finds that it may derive from a nullable input, a subquery or a recursive table.
-Such a column is still refused if a condition or `coalesce` removes its NULLs.
 
-**Test.** `FormatGateTest.refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks`, and `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization`. Its `acceptsAFilteredDomainOfAnOuterJoinBeforeFinalization` is expected to fail.
+That analysis let the NULLs of `lag`, `ROLLUP` and scalar subqueries pass, and no check covered `INSERT` or `UPDATE`. A model-run tester of the fix found that e86d9ad0 then refused each update of such a row with 23502.
+So `TableWriter` now refuses each stored NULL in a column of a `NOT NULL` domain below format version 6, and `CREATE TABLE AS` has no other check.
+
+**Cost.** Until finalization, a bulk write to a table with such a column runs on one node, because its parts have no catalog. A materialized view is still refused if its column may derive from an outer join,
+even if a condition removes the NULLs, since the earlier release could not refresh it otherwise.
+A view that casts the NULL of an outer join to its domain is accepted: e86d9ad0 accepts that definition too, and reports 23502 for it whichever release has created it.
+
+**Test.** `FormatGateTest.refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks`, and `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization`. `FormatGateTest.refusesAStoredNullInANotNullDomain` and `ReleasedDataTest.acceptsAFilteredDomainOfAnOuterJoinBeforeFinalization` cover the stored values.

@@ -12,6 +12,7 @@ public enum FormatFeature {
     OBJECT_COMMENTS(2, "a comment on a schema, an index or a constraint"),
     SESSION_DEFAULTS(2, "a parameter default of a role or database"),
     NON_ASCII_INTERNAL_CHARS(2, "storing a non-ASCII \"char\""),
+    NULL_IN_DOMAIN(6, "storing a NULL in a column of a NOT NULL domain"),
     ROW_SECURITY(3, "row security, a privilege on columns or a view option"),
     LARGE_NUMERICS(3, "a numeric with more than 18 integer digits and no declared precision"),
     ENCODED_TYPES(3, "a column of a network address or range type"),

@@ -112,13 +112,13 @@ class FormatGateTest {
                 "CREATE FUNCTION find_b(s text) RETURNS int LANGUAGE sql AS 'SELECT regexp_instr(s, ''b'', 2)'");
         List<String> versionSixStatements = List.of(
                 "ALTER TABLE t ADD CHECK (c <> '10.1.2.3/8')",
-                "CREATE TABLE joined AS SELECT a FROM (SELECT 1) one LEFT JOIN (SELECT 1::amount AS a) other ON false",
-                "CREATE TABLE right_joined AS SELECT max(amount)::amount FROM amounts RIGHT JOIN (SELECT 1) one ON true",
-                "CREATE TABLE full_joined AS SELECT amount FROM amounts FULL JOIN t ON false",
-                "CREATE TABLE united AS TABLE amounts UNION SELECT amount FROM t LEFT JOIN amounts ON false",
-                "CREATE TABLE nested AS SELECT (SELECT amount FROM t LEFT JOIN amounts ON false)",
-                "CREATE TABLE common AS WITH w AS (SELECT amount FROM t LEFT JOIN amounts ON false) TABLE w UNION TABLE w",
-                "CREATE TABLE passed AS SELECT item.a FROM t LEFT JOIN amounts ON false, LATERAL (SELECT amount AS a) item",
+                "CREATE MATERIALIZED VIEW joined AS SELECT a FROM (SELECT 1) one LEFT JOIN (SELECT 1::amount AS a) other ON false",
+                "CREATE MATERIALIZED VIEW right_joined AS SELECT max(amount)::amount FROM amounts RIGHT JOIN (SELECT 1) one ON true",
+                "CREATE MATERIALIZED VIEW full_joined AS SELECT amount FROM amounts FULL JOIN t ON false",
+                "CREATE MATERIALIZED VIEW united AS TABLE amounts UNION SELECT amount FROM t LEFT JOIN amounts ON false",
+                "CREATE MATERIALIZED VIEW nested AS SELECT (SELECT amount FROM t LEFT JOIN amounts ON false)",
+                "CREATE MATERIALIZED VIEW common AS WITH w AS (SELECT amount FROM t LEFT JOIN amounts ON false) TABLE w UNION TABLE w",
+                "CREATE MATERIALIZED VIEW passed AS SELECT item.a FROM t LEFT JOIN amounts ON false, LATERAL (SELECT amount AS a) item",
                 "CREATE VIEW grouped AS SELECT count_rows(n) FROM t GROUP BY count_rows(n)",
                 "CREATE VIEW shifted AS SELECT count_rows(n + 1) FROM t GROUP BY n + 1",
                 "CREATE VIEW sorted AS SELECT DISTINCT count_rows(n) + 1 FROM t ORDER BY count_rows(n) + 1",
@@ -162,6 +162,45 @@ class FormatGateTest {
                     cluster.getCatalog().updateTopology(topology -> topology.withFormatVersion(version));
                     statements.forEach(session::execute);
                 }
+            }
+        }
+    }
+
+    @Test
+    void refusesAStoredNullInANotNullDomain(@TempDir Path directory) {
+        List<String> statements = List.of(
+                "CREATE TABLE joined AS SELECT code FROM generate_series(1, 3) id LEFT JOIN parcels USING (id)",
+                "CREATE TABLE lagged AS SELECT lag(code) OVER (ORDER BY id) FROM parcels",
+                "CREATE TABLE rolled_up AS SELECT code FROM parcels GROUP BY ROLLUP (code)",
+                "CREATE TABLE absent AS SELECT (SELECT 1::inherited_code WHERE false)",
+                "CREATE TABLE bulk AS SELECT lag(code) OVER (ORDER BY i) FROM parcels, generate_series(1, 200000) i",
+                "CREATE MATERIALIZED VIEW previous AS SELECT lag(code) OVER (ORDER BY id) FROM parcels",
+                "INSERT INTO parcels VALUES (3, (SELECT code FROM parcels WHERE false)), (4, 4)",
+                "UPDATE parcels SET code = (SELECT code FROM parcels WHERE false) WHERE id = 1");
+        try (TestCluster cluster = new TestCluster(
+                directory,
+                WriteLimits.createDefault(),
+                SessionMemory.Limits.createDefault(),
+                null,
+                true,
+                FormatFeature.NULL_IN_DOMAIN.getFormatVersion() - 1)) {
+            cluster.createDatabase("gated");
+            try (TestSession session =
+                    new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, "gated", Map.of())) {
+                session.execute("""
+                        CREATE DOMAIN code int NOT NULL; CREATE DOMAIN inherited_code code;
+                        CREATE TABLE parcels (id int PRIMARY KEY, code code, note text); INSERT INTO parcels VALUES (1, 1), (2, 2)""");
+                session.execute("UPDATE parcels SET note = 'seen'");
+                session.execute("""
+                        CREATE TABLE matched AS SELECT code FROM generate_series(1, 3) id LEFT JOIN parcels USING (id) WHERE code > 0""");
+                for (String sql : statements) {
+                    assertThat(session.expectError(sql, "55000")).hasMessageContaining("NOT NULL domain");
+                }
+
+                cluster.getCatalog()
+                        .updateTopology(topology -> topology.withFormatVersion(ClusterFormat.LATEST_VERSION));
+                cluster.getCommitService(0).requireFeature(FormatFeature.NULL_IN_DOMAIN);
+                statements.forEach(session::execute);
             }
         }
     }

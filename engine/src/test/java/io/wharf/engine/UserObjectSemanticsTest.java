@@ -31,6 +31,9 @@ class UserObjectSemanticsTest extends EngineTestBase {
         String sql = "INSERT INTO parcels SELECT code FROM parcels FOR VERSION AS OF " + version;
         local.expectError(sql + " WHERE code IS NULL", "23502");
         local.expectError(sql + " WHERE code = ''", "23514");
+        String creationSql = "CREATE TABLE copied AS SELECT code FROM parcels FOR VERSION AS OF " + version;
+        local.expectError(creationSql + " WHERE code IS NULL", "23502");
+        local.expectError(creationSql + " WHERE code = ''", "23514");
     }
 
     @Test

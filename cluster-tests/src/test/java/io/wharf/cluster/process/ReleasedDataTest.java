@@ -220,7 +220,6 @@ class ReleasedDataTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "needs cluster format version 6")
     void acceptsAFilteredDomainOfAnOuterJoinBeforeFinalization(@TempDir Path directory) throws Exception {
         unpackFixture("e86d9ad0", Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {

@@ -292,18 +292,23 @@ final class CreateBinder {
         }
         TableDefinition table = completeDefinition.apply(defineColumns(
                 create.relation(), create.columnNames(), query, plan, DeclaredTypes.createForResult(context, plan)));
-        DefinitionVersions.checkQueryColumns(context, table, plan);
+        if (table.isMaterializedView()) {
+            // The table writer checks only the present rows, and an earlier release may refresh the view.
+            DefinitionVersions.checkQueryColumns(context, table, plan);
+        }
         Command.ChangeSchema change = createRelation(
                 !table.isMaterializedView() ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW",
                 table,
                 create.relation().ifNotExists());
         boolean inserts = create.withData() && !change.changes().isEmpty();
+        // A value of a past version may precede the constraints of its domain.
+        boolean hasDomainValues = context.getPastTables().listTables().isEmpty();
         return new Command.CreateTableAs(
                 change,
                 inserts
                         ? InsertBinder.createInsert(
                                 context,
-                                new WriteTarget(context, table, null).skipDomainChecks(_ -> true),
+                                new WriteTarget(context, table, null).skipDomainChecks(_ -> hasDomainValues),
                                 List.of(),
                                 BoundQuery.of(plan, query.names()))
                         : null);

@@ -31,7 +31,9 @@ import io.wharf.table.state.TableState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
@@ -142,6 +144,8 @@ public final class TableWriter implements AutoCloseable {
         ConstraintChecks.checkNotNull(original.getDefinition(), rows);
         ParquetFiles.checkWritable(rows);
         ConstraintChecks.checkClusterFormat(rows, storage.getClusterFormat());
+        checkDomainNulls(index -> rows.getColumn(index).getNulls() != null
+                && IntStream.range(0, rows.rowCount()).anyMatch(rows.getColumn(index)::isNull));
         if (policy == RepeatedKeyPolicy.SKIP && !arbiters.isEmpty()) {
             return appendRowsWithNewKeys(rows);
         }
@@ -160,10 +164,26 @@ public final class TableWriter implements AutoCloseable {
         update.findRowWithRequiredNull().ifPresent(row -> ConstraintChecks.checkNotNull(original.getDefinition(), row));
         ParquetFiles.checkWritable(update.getStoredValues());
         ConstraintChecks.checkClusterFormat(update.getStoredValues(), storage.getClusterFormat());
+        checkDomainNulls(index ->
+                !inheritedIndexes.get(index) && IntStream.of(rowIndexes).anyMatch(rows.getColumn(index)::isNull));
         fileWriter.appendPartialRows(fileWriter.completeRows(
                 update.getRows(), row -> original.getCounters().replacesFinalRow(row)));
         rowCountChange += rowIndexes.length;
         hasPartialRows = true;
+    }
+
+    /**
+     * Throws 55000 if the cluster format admits a release that could not update a new row, because it tests each domain at each write.
+     * {@code storesNull} tells whether the column at an index gets a NULL.
+     */
+    private void checkDomainNulls(IntPredicate storesNull) {
+        List<ColumnDefinition> columns = original.getDefinition().columns();
+        if (!storage.getClusterFormat().allowsFeature(FormatFeature.NULL_IN_DOMAIN)
+                && IntStream.range(0, columns.size())
+                        .filter(index -> workspace.getSnapshot().getCatalog().hasNotNullDomain(columns.get(index)))
+                        .anyMatch(storesNull)) {
+            storage.getClusterFormat().requireFeature(FormatFeature.NULL_IN_DOMAIN);
+        }
     }
 
     /** Inserts the live rows of {@code chunk}, which is a segment of another table with {@code sourceColumns}. */
