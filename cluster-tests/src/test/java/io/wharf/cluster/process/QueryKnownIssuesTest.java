@@ -265,11 +265,12 @@ class QueryKnownIssuesTest {
     @Test
     @KnownIssue(failurePattern = "division by zero")
     void lookupInAFencedViewSkipsTheAggregatesOfOtherGroups() throws SQLException {
+        cluster.executeSql("ingest-0", "CREATE ROLE price_reader");
         cluster.executeSql("ingest-0", """
                 CREATE TABLE order_lines AS SELECT id, 10 AS amount, id - 1 AS quantity FROM generate_series(1, 2) id;
                 CREATE VIEW unit_prices AS SELECT id, sum(amount / quantity) AS price FROM order_lines GROUP BY id;
                 CREATE VIEW listed_prices AS SELECT * FROM unit_prices WHERE id < 10;
-                CREATE ROLE price_reader; GRANT SELECT ON listed_prices TO price_reader""");
+                GRANT SELECT ON listed_prices TO price_reader""");
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {
             statement.execute("SET ROLE price_reader");
