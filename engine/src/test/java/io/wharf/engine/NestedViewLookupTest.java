@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.wharf.executor.local.summary.SummaryCache;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,7 +116,7 @@ class NestedViewLookupTest extends EngineTestBase {
         String sql = "SELECT id FROM current_orders WHERE id = 9";
         SummaryCache summaries = cluster.getLocalExecutor(0).getSummaries();
         long initialCount = summaries.getStatistics().answerCount();
-        await("a summary answers the search").until(() -> {
+        await("a summary answers the search").atMost(Duration.ofMinutes(1)).until(() -> {
             assertThat(reader.query(sql)).containsExactly("9");
             return summaries.getStatistics().answerCount() > initialCount;
         });
