@@ -48,15 +48,29 @@
 
 **Cause.** A replica stamped its disk only while both peers had caught up.
 
-**Fix.** A rejoin through one peer draws a *pair stamp*. Its fences store it on both replicas, and its exclusion record on the witnesses, so it is durable before the first vote and needs no further request. As before, it has two holders besides the disk, of which at most one is bad. A witness restores the stamps from the replicas after its start. Sequence numbers now rise with the epoch, so that the stamps after `--accept-data-loss` exceed the pair stamps of the lost disks.
+**Fix.** A rejoin through one peer draws a *pair stamp*. Its fences store it on both replicas, and its exclusion record on the witnesses, so it is durable before the first vote and needs no further request. As before, it has two holders besides the disk, of which at most one is bad. A witness restores the stamps from the replicas after its start.
 
 **Rejected.** Refusing a disk that claims an exclusion of which neither its partner nor a witness knows: the peers' next fence removes that evidence. Stamping once the pair is complete: it acknowledges writes before that.
 
-**Format.** The stamps share the map that releases since e86d9ad0 merge, and those take a pair-stamped disk for an unstamped one. A witness says in its reply whether it stores stamps. So no format version is needed.
+**Format.** Earlier releases ignore the fields of the pair stamps, and a witness says in its reply whether it stores them. So no format version is needed.
 
-**Cost.** About 20 bytes in a replica's state, and 60 in a witness's record. If one disk of a pair is old or empty and all witnesses are down, the other disk is undecided until a witness returns.
+**Cost.** Up to about 200 bytes in a replica's state and in each reply, and 60 in a witness's record.
 
 **Test.** `PairedCopyScenarioTest`.
+
+## Pair stamps stopped shards with one bad disk
+
+**Found by** a model-run tester of storage, before any release had pair stamps.
+
+**Symptom.** A restarted pair with one old disk waited for the third node. Three running nodes with one bad disk waited if the witness was down, empty or of an earlier release.
+
+**Cause.** Pair stamps shared the map of the join stamps. A later one made a disk provably old, and the reset erased the claim to be complete that its partner needed. And a stamp was undecided whenever nobody confirmed it.
+
+**Fix.** Pair stamps have their own fields and check (`PairStamps`), which follows that of the join stamps. It refuses a disk only if all witnesses answer and lack the stamp, no peer knows it, and the partner is not empty. Replicas keep the last 8 pair stamps, so the partner recognizes an old disk of its own cluster. A running node keeps refusing a disk if a witness then stops.
+
+**Cost.** The copy's disk is accepted in the cases under [Limits](#limits). While a witness is silent, the states equal those of a single cluster whose partner has an old disk, and three nodes must serve.
+
+**Tests.** The tests of `PairedCopyScenarioTest` whose names begin with `recovers`, and `keepsRefusingTheDiskOfACopyAfterTheWitnessHasStopped`.
 
 ## A chosen map that only the departed node holds
 
@@ -73,5 +87,11 @@
 ## Limits
 
 The stamps need cluster format version 5, and the copy's node must have finished its last rejoin, with both peers or with one and a witness. Its map otherwise spreads only if the peers cannot read the register, and one of them is still in the register's shard.
+
+A pair stamp does not refuse the copy's disk if, when that disk starts:
+
+- A witness is silent, empty or of an earlier release.
+- The partner's disk is empty.
+- A peer holds 8 later pair stamps, or a later trusted history.
 
 Without witnesses, two nodes of a copy serve if the third was excluded when it was taken, or with `--trust-disk`. The disks of the original and one of the copy are then exactly those of a single cluster in which the partner was rolled back, where that disk alone has the last writes and must be accepted. A stamp on the partner alone would decide only once the original's partner has caught up. It would also replace the stamp that all three know, and so let the disk of a copy that once ran with three nodes pass. `UnrecognizedDiskTest` is expected to fail.

@@ -313,8 +313,8 @@ final class Acceptor {
         ShardState.Builder state = fence.getOutdatesOtherDisks()
                 ? mergePurgeEpochs(fence.getEpoch(), fence.getEpoch())
                 : status.getState().toBuilder();
-        if (fence.hasStoreJoinStamp()) {
-            state = JoinStamps.applyRequest(state.build(), fence.getStoreJoinStamp());
+        if (fence.hasPairStamp()) {
+            PairStamps.mergeStamps(state, List.of(fence.getPairStamp()));
         }
         if (!fence.hasExcludedNode()) {
             state.clearExcludedNode().clearComplete();
@@ -344,8 +344,9 @@ final class Acceptor {
     private void startVoting(ShardState sources) {
         ShardState.Builder state = mergeEpochs(sources).setVersion(sources.getVersion());
         JoinStamps.mergeStamps(state, sources);
+        PairStamps.mergeStamps(state, sources.getKnownPairStampsList());
         if (sources.hasPairStamp()) {
-            JoinStamps.confirmPairStamp(state, sources.getPairStamp());
+            state.setPairStamp(sources.getPairStamp());
         }
         // A fence of the excluded node during the copy has cleared the exclusion, and with it the completeness.
         setState(state.setDamaged(false).setComplete(sources.getComplete() && state.hasExcludedNode()));

@@ -30,7 +30,8 @@ import java.util.stream.Stream;
  * node neither passes the map on nor plans its successor.
  *
  * <p>Usually another node has the same map. Otherwise the peers learn it from the register, unless they need this node for a
- * quorum. Only then does a peer's vote for the map suffice, or its or a witness's knowledge of this disk's join stamp.
+ * quorum. Only then does a peer's vote for the map suffice, or its knowledge of this disk's join stamp,
+ * unless it and the witnesses lack the disk's pair stamp.
  */
 final class MapVerifier {
     private static final Duration REGISTER_TIMEOUT = Duration.ofSeconds(2);
@@ -137,8 +138,9 @@ final class MapVerifier {
                 : Shards.listMemberNodes(shard).indexOf(nodeIndex);
         ShardState state = replica.getStatus().getState();
         return reply.getCode() == Reply.Code.OK
-                && (!JoinStamps.lacksStamp(reply.getStatus().getState(), state, position)
-                        || JoinStamps.isKnownToWitness(new ShardClient(peerRouter, shard, 0), state, position));
+                && !JoinStamps.lacksStamp(reply.getStatus().getState(), state, position)
+                && !PairStamps.hasUnknownStamp(
+                        state, reply.getStatus().getState(), new ShardClient(peerRouter, shard, 0));
     }
 
     private boolean mayBeInRegister(ShardLayout layout, ShardMap peerMap) {

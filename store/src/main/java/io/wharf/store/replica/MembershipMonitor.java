@@ -47,6 +47,7 @@ final class MembershipMonitor {
     private final int nodeIndex;
     private final Duration exclusionTimeout;
     private final Map<Integer, Long> lastReplyNanos = new HashMap<>();
+    private final PairStamps pairStamps = new PairStamps();
     private final BooleanSupplier acceptsDataLoss;
     private final BooleanSupplier isMapVerified;
 
@@ -110,9 +111,14 @@ final class MembershipMonitor {
         }
     }
 
-    private static Set<Integer> listUndecidedNodes(Collection<Peer> replicas, WitnessView witnesses) {
+    private JoinStamps.Verdict checkDisk(Peer member, Collection<Peer> replicas, WitnessView witnesses) {
+        JoinStamps.Verdict verdict = JoinStamps.checkDisk(member, replicas);
+        return verdict == JoinStamps.Verdict.ACCEPTED ? pairStamps.checkDisk(member, replicas, witnesses) : verdict;
+    }
+
+    private Set<Integer> listUndecidedNodes(Collection<Peer> replicas, WitnessView witnesses) {
         return replicas.stream()
-                .filter(member -> JoinStamps.checkDisk(member, replicas, witnesses) == JoinStamps.Verdict.UNDECIDED)
+                .filter(member -> checkDisk(member, replicas, witnesses) == JoinStamps.Verdict.UNDECIDED)
                 .map(Peer::node)
                 .collect(Collectors.toSet());
     }
@@ -122,14 +128,14 @@ final class MembershipMonitor {
         List<Peer> replicas = List.copyOf(answering.values());
         Peer self = answering.get(nodeIndex);
         boolean hasOverride = replicas.size() == 2 ? replica.isDiskTrusted() : acceptsDataLoss.getAsBoolean();
-        answering.values().removeIf(member -> switch (JoinStamps.checkDisk(member, replicas, witnesses)) {
+        answering.values().removeIf(member -> switch (checkDisk(member, replicas, witnesses)) {
             case ACCEPTED -> false;
             case UNDECIDED -> !hasOverride;
             case SUPERSEDED, DIVERGED -> true;
         });
         if (self == null || answering.containsKey(nodeIndex)) {
             replica.setConflictCause(null);
-        } else if (JoinStamps.checkDisk(self, replicas, witnesses) != JoinStamps.Verdict.UNDECIDED) {
+        } else if (checkDisk(self, replicas, witnesses) != JoinStamps.Verdict.UNDECIDED) {
             rejectLocalDisk(self, replicas, witnesses);
         } else {
             if (replica.findRefusalCause().isEmpty()) {
@@ -145,7 +151,7 @@ final class MembershipMonitor {
 
     /** The local replica has not caught up since its start, so it drew its stamp before any of the statuses was requested. */
     private void rejectLocalDisk(Peer self, List<Peer> replicas, WitnessView witnesses) {
-        if (JoinStamps.checkDisk(self, replicas, witnesses) == JoinStamps.Verdict.DIVERGED) {
+        if (checkDisk(self, replicas, witnesses) == JoinStamps.Verdict.DIVERGED) {
             replica.suspendReplica(DIVERGENCE_CAUSE);
             LOG.error("shard {} refuses node {}: {}", shard.getShard().getFirstSlot(), nodeIndex, DIVERGENCE_CAUSE);
             return;

@@ -234,14 +234,11 @@ final class Rejoin {
     @CanIgnoreReturnValue
     private WitnessView excludeThirdReplica(Fence.Builder fence, Predicate<WitnessView> isSufficient) {
         long epoch = witnesses.getNextEpoch(listParticipants());
-        if (JoinStamps.allowsPairStamp(self, witnesses)) {
-            fence.setStoreJoinStamp(JoinStamps.drawStamp(self, sources, epoch));
-        }
+        Optional<PairStamp> drawnStamp = PairStamps.drawStamp(self, sources.getFirst(), witnesses, epoch);
+        drawnStamp.ifPresent(fence::setPairStamp);
         fenceReplicas(fence, epoch);
         WitnessView recorded = witnesses.recordExclusion(listParticipants(), fenceEpoch, isSufficient);
-        if (fence.hasStoreJoinStamp()) {
-            pairStamp = JoinStamps.findStoredPairStamp(fence.getStoreJoinStamp(), sources.getFirst(), recorded);
-        }
+        pairStamp = drawnStamp.filter(stamp -> PairStamps.isStored(stamp, sources.getFirst(), recorded));
         return recorded;
     }
 
@@ -253,11 +250,7 @@ final class Rejoin {
         checkDisks();
         fenceEpoch = epoch;
         fence.setEpoch(fenceEpoch);
-        Fence.Builder localFence = fence.clone().setStopVoting(true);
-        if (fence.hasStoreJoinStamp()) {
-            localFence.getStoreJoinStampBuilder().setIsOwn(true);
-        }
-        self = self.applyFence(localFence);
+        self = self.applyFence(fence.clone().setStopVoting(true));
         sources = sources.stream().map(source -> source.applyFence(fence)).toList();
         checkDisks();
     }
@@ -503,7 +496,10 @@ final class Rejoin {
         ShardState.Builder state = ShardState.newBuilder()
                 .setVersion(DiskVersion.newBuilder().setJoinEpoch(fenceEpoch))
                 .setPairingEpoch(getMaxEpoch(ShardState::getPairingEpoch));
-        sources.forEach(source -> JoinStamps.mergeStamps(state, source.getState()));
+        for (Peer source : sources) {
+            JoinStamps.mergeStamps(state, source.getState());
+            PairStamps.mergeStamps(state, source.getState().getKnownPairStampsList());
+        }
         pairStamp.ifPresent(state::setPairStamp);
         return state;
     }

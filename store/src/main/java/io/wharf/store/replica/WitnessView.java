@@ -3,6 +3,7 @@ package io.wharf.store.replica;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.JoinStamp;
+import io.wharf.store.proto.PairStamp;
 import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.WitnessEntry;
 import io.wharf.store.proto.WitnessRecord;
@@ -47,19 +48,19 @@ final class WitnessView {
         return () -> collectReplies(shard, exchange, witnesses.size(), _ -> false, deadlineNanos);
     }
 
-    /** Returns an update with the disk versions of {@code members}, and the latest stamps that they know. */
+    /** Returns an update with the disk versions of {@code members}, and the latest pair stamps that they know. */
     static WitnessRecord.Builder createUpdate(Collection<Peer> members) {
         WitnessRecord.Builder update = Witnesses.EMPTY_RECORD.toBuilder();
         members.forEach(
                 member -> update.getEntriesBuilder(member.shard().getNodes().indexOf(member.node()))
                         .setVersion(member.getState().getVersion()));
         for (Peer member : members) {
-            member.getState().getJoinStampsMap().forEach((position, stamp) -> {
-                if (stamp.getSequenceNumber()
-                        > update.getEntries(position).getStamp().getSequenceNumber()) {
-                    update.getEntriesBuilder(position).setStamp(stamp);
+            for (PairStamp pairStamp : member.getState().getKnownPairStampsList()) {
+                WitnessEntry.Builder entry = update.getEntriesBuilder(pairStamp.getPosition());
+                if (pairStamp.getStamp().getSequenceNumber() > entry.getStamp().getSequenceNumber()) {
+                    entry.setStamp(pairStamp.getStamp());
                 }
-            });
+            }
         }
         return update;
     }

@@ -3,7 +3,9 @@ package io.wharf.store.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.ClusterFormat;
+import io.wharf.store.proto.Reply;
 import io.wharf.store.proto.ShardMap;
+import io.wharf.store.proto.WitnessEntry;
 import io.wharf.store.protocol.StoreMembership;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +22,12 @@ class PairedCopyScenarioTest extends ScenarioFixture {
     private static final int ORIGINAL_SNAPSHOT = 1;
     private static final int COPY_SNAPSHOT = 2;
     private static final int KEY_COUNT = 5;
+
+    enum WitnessFault {
+        STOPPED,
+        EMPTIED,
+        EARLIER_RELEASE
+    }
 
     /** The lists name storage nodes by digits. The witnesses start with each, and the copy's disk with the last. */
     @ParameterizedTest
@@ -149,6 +157,125 @@ class PairedCopyScenarioTest extends ScenarioFixture {
 
         assertThat(nodes.get(0).getRecoveryCause()).doesNotContain("a copy of this cluster");
         assertThat(nodes.get(0).isUp()).isEqualTo(restartedNodes.length() == 3);
+    }
+
+    /** The old disk predates {@code restartCount} pair stamps of its node. A replica keeps 8. */
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 1", "true, 10"})
+    void recoversRestartedPairWithOneOldDisk(boolean hasPairStamp, int restartCount) {
+        startPair(1);
+        if (hasPairStamp) {
+            restartNodes("0");
+        }
+        nodes.get(0).takeSnapshot();
+        IntStream.range(0, restartCount).forEach(_ -> restartNodes("0"));
+        putKeys("original-", KEY_COUNT);
+
+        nodes.get(0).restoreLastSnapshot();
+        restartNodes("01");
+
+        assertKeyCount("original-", KEY_COUNT);
+        assertThat(tryCreateKey("later")).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, false, STOPPED",
+        "1, false, STOPPED",
+        "1, true, STOPPED",
+        "0, false, EMPTIED",
+        "1, true, EMPTIED",
+        "0, false, EARLIER_RELEASE",
+        "1, false, EARLIER_RELEASE",
+        "1, true, EARLIER_RELEASE"
+    })
+    void recoversFromOneBadDiskWithoutTheStampsOfTheWitness(int damagedNode, boolean isEmptied, WitnessFault fault) {
+        startPair(1);
+        restartNodes("0");
+        nodes.get(damagedNode).takeSnapshot();
+        restartNodes("0");
+        putKeys("original-", KEY_COUNT);
+
+        nodes.forEach(SimulatedNode::crashNode);
+        if (isEmptied) {
+            nodes.get(damagedNode).emptyDisk();
+        } else {
+            nodes.get(damagedNode).restoreLastSnapshot();
+        }
+        if (fault == WitnessFault.EMPTIED) {
+            nodes.get(3).emptyDisk();
+        } else if (fault == WitnessFault.EARLIER_RELEASE) {
+            network.setReplyMapper(PairedCopyScenarioTest::removeWitnessStamps);
+        }
+        IntStream.range(0, fault == WitnessFault.STOPPED ? 3 : 4).forEach(faults::startNode);
+
+        awaitCondition(() -> nodes.stream().filter(SimulatedNode::isRunning).allMatch(SimulatedNode::isUp));
+        assertKeyCount("original-", KEY_COUNT);
+    }
+
+    /** Only the first witness has stored the stamp. */
+    @Test
+    void recoversFromOldDiskOfThePartnerWhileOneOfTwoWitnessesIsDown() {
+        startPair(2);
+        nodes.get(4).crashNode();
+        nodes.get(1).takeSnapshot();
+        faults.restartNode(0, 0);
+        advanceTime(Duration.ofSeconds(8));
+        putKeys("original-", KEY_COUNT);
+
+        nodes.forEach(SimulatedNode::crashNode);
+        nodes.get(1).restoreLastSnapshot();
+        List.of(0, 1, 2, 4).forEach(faults::startNode);
+
+        awaitCondition(() -> nodes.subList(0, 3).stream().allMatch(SimulatedNode::isUp));
+        assertKeyCount("original-", KEY_COUNT);
+    }
+
+    @Test
+    void recoversPairAfterAStartOnAnEmptyDirectory() {
+        startPair(1);
+        restartNodes("0");
+        putKeys("original-", KEY_COUNT);
+        nodes.get(0).takeSnapshot();
+        nodes.get(0).emptyDisk();
+        restartNodes("0");
+
+        nodes.get(0).restoreLastSnapshot();
+        restartNodes("01");
+
+        assertKeyCount("original-", KEY_COUNT);
+    }
+
+    @Test
+    void keepsRefusingTheDiskOfACopyAfterTheWitnessHasStopped() {
+        startCurrentFormat(1);
+        runCopy(1);
+        nodes.get(0).restoreSnapshot(COPY_SNAPSHOT);
+        restartNodes("012");
+
+        nodes.get(3).crashNode();
+        advanceTime(Duration.ofSeconds(10));
+
+        assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
+        faults.startNode(3);
+        assertOriginalSurvives(0, 0);
+    }
+
+    private static Reply removeWitnessStamps(Reply reply) {
+        if (!reply.hasWitnessRecord()) {
+            return reply;
+        }
+        Reply.Builder result = reply.toBuilder();
+        result.getWitnessRecordBuilder()
+                .clearStoresStamps()
+                .getEntriesBuilderList()
+                .forEach(WitnessEntry.Builder::clearStamp);
+        return result.build();
+    }
+
+    private void startPair(int witnessCount) {
+        startCurrentFormat(witnessCount);
+        crashAndExcludeNode(2);
     }
 
     /** Stops the copy as soon as it has acknowledged its writes, and gives all nodes the disks of the original. */

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Delivers messages with loss, duplication, long-tailed delays and one-way partitions. Hosts are storage nodes, witnesses, then clients. */
 final class SimulatedNetwork {
@@ -21,6 +22,7 @@ final class SimulatedNetwork {
     private final Map<List<Integer>, Long> cutEndNanos = new HashMap<>();
     private Predicate<Request> dropFilter = _ -> false;
     private BiConsumer<Integer, Request> requestListener = (_, _) -> {};
+    private UnaryOperator<Reply> replyMapper = UnaryOperator.identity();
     private double lossProbability;
     private double longDelayProbability;
 
@@ -47,6 +49,10 @@ final class SimulatedNetwork {
         requestListener = listener;
     }
 
+    void setReplyMapper(UnaryOperator<Reply> mapper) {
+        replyMapper = mapper;
+    }
+
     void healNetwork() {
         cutEndNanos.clear();
         lossProbability = 0;
@@ -66,7 +72,9 @@ final class SimulatedNetwork {
                         reply -> sendMessage(node, host, () -> {
                             if (!replied.getAndSet(true)) {
                                 replyConsumer.accept(bug.alterReply(
-                                        request, reply, nodes.get(node).getMap()));
+                                        request,
+                                        replyMapper.apply(reply),
+                                        nodes.get(node).getMap()));
                             }
                         }));
         sendMessage(host, node, delivery);
