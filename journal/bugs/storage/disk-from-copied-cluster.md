@@ -94,4 +94,4 @@ A pair stamp does not refuse the copy's disk if, when that disk starts:
 - The partner's disk is empty.
 - A peer holds 8 later pair stamps, or a later trusted history.
 
-Without witnesses, two nodes of a copy serve if the third was excluded when it was taken, or with `--trust-disk`. The disks of the original and one of the copy are then exactly those of a single cluster in which the partner was rolled back, where that disk alone has the last writes and must be accepted. A stamp on the partner alone would decide only once the original's partner has caught up. It would also replace the stamp that all three know, and so let the disk of a copy that once ran with three nodes pass. `UnrecognizedDiskTest` is expected to fail.
+Without witnesses, two nodes of a copy serve if the third was excluded when it was taken, or with `--trust-disk`. The disks of the original and one of the copy are then exactly those of a single cluster in which the partner was rolled back, where that disk alone has the last writes and must be accepted. A stamp on the partner alone would decide only once the original's partner has caught up. It would also replace the stamp that all three know, and so let the disk of a copy that once ran with three nodes pass. `UnrecognizedDiskTest` shows this case and that of a silent witness, and is expected to fail.

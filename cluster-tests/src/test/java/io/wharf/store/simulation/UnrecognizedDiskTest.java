@@ -32,4 +32,24 @@ class UnrecognizedDiskTest extends ScenarioFixture {
 
         assertThat(nodes.get(0).isUp()).as(NODE_STAYS_OUT).isFalse();
     }
+
+    /** The disks that answer are those of one cluster in which node 1 was rolled back, and which must serve without its witness. */
+    @Test
+    @KnownIssue(failurePattern = NODE_STAYS_OUT)
+    void refusesDiskFromACopyThatRanWithTwoNodesWhileTheWitnessIsDown() {
+        startCluster(3, 3, 1);
+        runClient(router -> new StoreMembership(router).raiseFormatVersion(ClusterFormat.LATEST_VERSION));
+        advanceTime(Duration.ofSeconds(2));
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        nodes.forEach(SimulatedNode::crashNode);
+        List.of(0, 1, 3).forEach(faults::startNode);
+        putKeys("copy-", 3);
+
+        nodes.get(0).crashNode();
+        List.of(1, 2, 3).forEach(node -> nodes.get(node).restoreLastSnapshot());
+        List.of(0, 1, 2).forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(5));
+
+        assertThat(nodes.get(0).isUp()).as(NODE_STAYS_OUT).isFalse();
+    }
 }
