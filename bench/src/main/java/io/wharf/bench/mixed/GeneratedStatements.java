@@ -14,6 +14,7 @@ import io.wharf.bench.model.WindowAggregates;
 import io.wharf.bench.model.Windows;
 import io.wharf.bench.shipments.WallClock;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,11 +130,16 @@ final class GeneratedStatements {
         List<Term> sums = StatementTerms.SUMS.subList(0, random.nextInt(2, 4));
         String name = "customer_aggregate" + VARIANT_SEPARATOR + formatAggregate(keys, sums, filters, "");
         int minutes = random.nextInt(1, MAX_CUSTOMER_MINUTES + 1);
-        String order = keys.isEmpty()
-                ? ""
-                : " ORDER BY " + random.nextInt(1, sums.size() + 2) + (random.nextBoolean() ? " DESC" : "");
         Shape shape = new WindowAggregates.FilteredShape(createAggregate(name, keys, sums), listColumns(filters))
                 .multiplySums();
+        String order = "";
+        if (!keys.isEmpty()) {
+            int sortPosition = random.nextInt(1, sums.size() + 2);
+            boolean descending = random.nextBoolean();
+            order = " ORDER BY " + sortPosition + (descending ? " DESC" : "");
+            Comparator<long[]> rowOrder = StatementTerms.createRowOrder(concatenateTerms(keys, sums), sortPosition - 1);
+            shape = shape.withRowOrder(descending ? rowOrder.reversed() : rowOrder);
+        }
         return createCustomerTemplate(
                 shape.withSql(formatAggregate(keys, sums, filters, formatWindow(true, minutes)) + order), minutes);
     }

@@ -3,9 +3,13 @@ package io.wharf.bench.mixed;
 import io.wharf.bench.model.Column;
 import io.wharf.bench.shipments.Dimensions;
 import io.wharf.bench.shipments.Shipment;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The parts from which {@link GeneratedStatements} are assembled. */
@@ -79,6 +83,15 @@ final class StatementTerms {
 
     static final List<Term> CUSTOMER_KEYS = List.of(STATUS, SERVICE_LEVEL, CHANNEL, CARRIER, MODE, MINUTE);
 
+    /** The values of those {@link #CUSTOMER_KEYS} that are text, by their codes. */
+    private static final Map<Long, String> KEY_TEXTS = Stream.concat(
+                    Shipment.streamCategories(),
+                    IntStream.rangeClosed(1, Dimensions.CARRIER_COUNT)
+                            .boxed()
+                            .flatMap(id -> Stream.of(Dimensions.getCarrierName(id), Dimensions.getMode(id))))
+            .distinct()
+            .collect(Collectors.toMap(text -> (long) text.hashCode(), text -> text));
+
     static final List<Term> KEYS = Stream.concat(
                     CUSTOMER_KEYS.stream(), Stream.of(ORIGIN_REGION, DESTINATION_REGION, SEGMENT))
             .toList();
@@ -123,6 +136,14 @@ final class StatementTerms {
                 .sorted()
                 .mapToObj(terms::get)
                 .toList();
+    }
+
+    /** Returns the ascending order of coded rows by {@code outputs.get(index)}, a sum or one of {@link #CUSTOMER_KEYS}. */
+    static Comparator<long[]> createRowOrder(List<Term> outputs, int index) {
+        Term term = outputs.get(index);
+        return SUMS.contains(term) || term.equals(MINUTE)
+                ? Comparator.comparingLong(row -> row[index])
+                : Comparator.comparing(row -> KEY_TEXTS.getOrDefault(row[index], ""));
     }
 
     static List<Column> listColumns(List<Term> terms) {

@@ -55,9 +55,10 @@ public final class Reconciliation {
         if (dataset.isWide()) {
             terms.put(WideColumns.CONSISTENCY_SQL, Column.COUNT);
             for (int index : new int[] {1, WideColumns.DETAIL_COUNT - 4}) {
-                terms.put(
-                        "coalesce(" + WideColumns.getDetailName(index) + ", 0)",
-                        row -> WideColumns.getDetailCode(row, index));
+                terms.put("coalesce(" + WideColumns.getDetailName(index) + ", 0)", row -> {
+                    long code = WideColumns.getDetailCode(row, index);
+                    return code == Dataset.NULL_CODE ? 0 : code;
+                });
             }
         }
         String sql = """
@@ -69,13 +70,15 @@ public final class Reconciliation {
         Stream<Column> sums =
                 terms.values().stream().map(term -> row -> term.getCode(row) * (number.getCode(row) % 1009 + 1));
         return Shape.createAggregate(
-                "reconciliation",
-                sql,
-                List.of(
-                        row -> Math.floorDiv(row.getCreatedMicros(), DAY_MICROS) * DAY_MICROS,
-                        Column.STATUS,
-                        Column.SERVICE_LEVEL),
-                Stream.concat(Stream.of(Column.COUNT), sums).toArray(Column[]::new));
+                        "reconciliation",
+                        sql,
+                        List.of(
+                                row -> Math.floorDiv(row.getCreatedMicros(), DAY_MICROS) * DAY_MICROS,
+                                Column.STATUS,
+                                Column.SERVICE_LEVEL),
+                        Stream.concat(Stream.of(Column.COUNT), terms.values().stream())
+                                .toArray(Column[]::new))
+                .withMultipliedSums(Stream.concat(Stream.of(Column.COUNT), sums).toList());
     }
 
     /** Requires that the table holds every acknowledged write exactly once, and nothing that was not sent. */

@@ -51,8 +51,8 @@ public final class ScanChecker {
         Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
         return () -> {
             CheckQueue.waitUntilCheckable(model, observation.responseTime());
-            boolean scaled =
-                    answer.rows().stream().allMatch(row -> row[row.length - 1] == factor * row[row.length - 2]);
+            boolean scaled = answer.hasScale(shape.kinds().size(), shape.kinds().getLast().scale + FACTOR_SCALE)
+                    && answer.rows().stream().allMatch(row -> row[row.length - 1] == factor * row[row.length - 2]);
             findings.reportAnswer(
                     shape.name(), scaled ? checkAnswer(answer, observation).problem() : "a scaled sum is wrong");
         };

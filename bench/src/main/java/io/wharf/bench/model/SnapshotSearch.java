@@ -241,15 +241,23 @@ final class SnapshotSearch {
             staleness = Math.max(staleness, observation.getStaleness(candidate.acknowledgementTime()));
         }
         Set<Candidate> missingSet = Set.copyOf(missing);
-        List<Commit> commits = candidates.stream()
-                .filter(candidate -> !missingSet.contains(candidate))
-                .map(Candidate::commit)
-                .toList();
-        commits.forEach(commit -> commit.markSeen(observation.responseTime()));
+        List<Commit> commits = new ArrayList<>();
+        long maxSendTime = Long.MIN_VALUE;
+        for (Candidate candidate : candidates) {
+            if (!missingSet.contains(candidate)) {
+                commits.add(candidate.commit());
+                candidate.commit().markSeen(observation.responseTime());
+                maxSendTime = Math.max(maxSendTime, candidate.sendTime());
+            }
+        }
+        // The snapshot also holds the commits without a contribution that were acknowledged before this time.
+        long lastSendTime = maxSendTime;
         Supplier<Set<Commit>> visible = Suppliers.memoize(() -> Set.copyOf(commits));
         return new Result(
                 Verdict.judgeStaleness(staleness, observation),
-                commit -> isCertain(commit) || visible.get().contains(commit));
+                commit -> isCertain(commit)
+                        || commit.getAcknowledgementTime() < lastSendTime
+                        || visible.get().contains(commit));
     }
 
     static SubsetSums computeSubsetSums(List<Candidate> items) {

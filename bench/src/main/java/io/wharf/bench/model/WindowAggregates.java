@@ -11,10 +11,9 @@ public final class WindowAggregates {
     public record FilteredShape(Shape shape, List<Column> filters) {
         /** Returns a shape with the same fingerprints over all rows: the sums of a row that a filter rejects are zero. */
         public Shape multiplySums() {
-            Column[] sums = shape.sums().stream()
+            return shape.withMultipliedSums(shape.sums().stream()
                     .<Column>map(sum -> row -> acceptsRow(row) ? sum.getCode(row) : 0)
-                    .toArray(Column[]::new);
-            return Shape.createAggregate(shape.name(), shape.sql(), shape.keys(), sums);
+                    .toList());
         }
 
         private boolean acceptsRow(Shipment row) {

@@ -63,6 +63,9 @@ public final class Dataset {
     /** In the baseline profile, the data's clock advances by one second for this many rows, whatever the ingest rate is. */
     public static final int ROWS_PER_SECOND = 10;
 
+    /** The code of NULL in an answer. No generated value has it. */
+    public static final long NULL_CODE = Long.MIN_VALUE;
+
     private static final int LATE_ROW_PERIOD = 5;
     private static final long KEY_MASK = (1L << 62) - 1;
 

@@ -5,6 +5,7 @@ import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cursor on one row of a {@link Dataset}. One thread uses it. */
 public final class Shipment {
@@ -38,6 +39,12 @@ public final class Shipment {
 
     public Shipment(Dataset dataset) {
         this.dataset = dataset;
+    }
+
+    /** Returns every status, service level and channel. */
+    public static Stream<String> streamCategories() {
+        return Stream.of(STATUSES, new String[] {MERGED_STATUS}, SERVICE_LEVELS, CHANNELS)
+                .flatMap(Stream::of);
     }
 
     /** Moves to the row as it is in the table at {@code stage}. Returns false if it is late and not yet inserted. */

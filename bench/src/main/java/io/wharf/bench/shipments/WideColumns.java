@@ -68,7 +68,9 @@ public final class WideColumns {
     /** Returns the value of a detail, coded as in an answer. */
     public static long getDetailCode(Shipment row, int index) {
         long number = getDetailNumber(row, index);
-        return number < 0 ? 0 : getDetailKind(index).isText() ? (TEXT_PREFIX + number).hashCode() : number;
+        return number < 0
+                ? Dataset.NULL_CODE
+                : getDetailKind(index).isText() ? (TEXT_PREFIX + number).hashCode() : number;
     }
 
     /** Returns the names of the columns that get {@link #listEventValues}. */

@@ -3,6 +3,7 @@ package io.wharf.bench.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
@@ -125,6 +126,21 @@ class AnswerCheckerTest {
     }
 
     @Test
+    void rejectsAnOmittedGroupOfACommitThatPrecedesAVisibleOne() {
+        Column batchIndex = row -> Math.floorDiv(row.getPosition() - historyEnd, BATCH);
+        Shape shape = Shape.createAggregate("batches", "", List.of(batchIndex), row -> 10 - batchIndex.getCode(row))
+                .withTopRows(1, 1);
+        Selection batches = Selection.selectRange(historyEnd, historyEnd + 4 * BATCH);
+        // Batch 0 has the greatest sum. A snapshot with batch 1 may lack it, but one with batch 2 may not.
+        assertThat(checkRows(shape, batches, List.of(new long[] {1, 9 * BATCH}), 16)
+                        .problem())
+                .isNull();
+        assertThat(checkRows(shape, batches, List.of(new long[] {2, 8 * BATCH}), 16)
+                        .problem())
+                .contains("omits a group");
+    }
+
+    @Test
     void findsOnlyPossibleSnapshotsAmongManyConcurrentCommits() {
         IntPredicate reordered = index -> index < 60 || (index < 70 && index % 3 == 1) || index == 110;
         assertThat(searchConcurrentCommits(reordered).problem()).isNull();
@@ -231,10 +247,16 @@ class AnswerCheckerTest {
     void requiresEveryAcknowledgedWriteInTheReconciliation() {
         ScanChecker checker = new ScanChecker(model, Reconciliation.createShape(dataset));
         Observation observation = new Observation(16 * SECOND, 17 * SECOND, 0);
-        Answer complete = new Answer(computeRows(
-                Reconciliation.createShape(dataset), Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1, 2))));
-        Answer incomplete = new Answer(computeRows(
-                Reconciliation.createShape(dataset), Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1))));
+        Answer complete = createAnswer(
+                Reconciliation.createShape(dataset),
+                computeRows(
+                        Reconciliation.createShape(dataset),
+                        Dataset.Stage.AFTER_MERGE,
+                        includeBatches(Set.of(0, 1, 2))));
+        Answer incomplete = createAnswer(
+                Reconciliation.createShape(dataset),
+                computeRows(
+                        Reconciliation.createShape(dataset), Dataset.Stage.AFTER_MERGE, includeBatches(Set.of(0, 1))));
         assertThat(checker.checkAnswer(complete, observation).problem()).isNull();
         assertThat(checker.checkAnswer(incomplete, observation).problem()).isNotNull();
     }
@@ -318,7 +340,11 @@ class AnswerCheckerTest {
 
     private Verdict checkRows(Shape shape, Selection selection, List<long[]> rows, int sendSecond) {
         Observation observation = new Observation(sendSecond * SECOND, sendSecond * SECOND + 1, 5 * SECOND);
-        return new AnswerChecker(model).checkAnswer(shape, selection, new Answer(rows), observation);
+        return new AnswerChecker(model).checkAnswer(shape, selection, createAnswer(shape, rows), observation);
+    }
+
+    private static Answer createAnswer(Shape shape, List<long[]> rows) {
+        return new Answer(rows, ImmutableIntArray.copyOf(shape.kinds().stream().mapToInt(kind -> kind.scale)));
     }
 
     /** Evaluates the query directly, without fingerprints. */
