@@ -18,6 +18,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -130,6 +131,13 @@ class ParquetFileTest {
         assertThatThrownBy(() -> loadValue(getFastparquetFile(physicalType), columnName, typeName, false))
                 .isInstanceOf(UsageException.class)
                 .hasMessageContainingAll("column " + columnName, expectedCause);
+    }
+
+    @Test
+    void namesTheColumnAndItsUnsupportedEncoding() {
+        assertThatThrownBy(() -> loadValue(file.resolveSibling("byte-stream-split.parquet"), "price", "NUMERIC", false))
+                .isInstanceOf(UsageException.class)
+                .hasMessageContainingAll("column price", "BYTE_STREAM_SPLIT");
     }
 
     private static Path getFastparquetFile(String physicalType) {

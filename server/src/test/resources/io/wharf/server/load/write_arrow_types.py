@@ -1,4 +1,4 @@
-"""Writes arrow-types.parquet, the input of ParquetFileTest, to the current directory. Needs pyarrow."""
+"""Writes two inputs of ParquetFileTest to the current directory. Needs pyarrow."""
 
 import uuid
 from decimal import Decimal
@@ -35,3 +35,9 @@ COLUMNS = {
 }
 
 pq.write_table(pa.table(COLUMNS), "arrow-types.parquet", use_deprecated_int96_timestamps=True)
+pq.write_table(
+    pa.table({"price": pa.array([Decimal("1.50")], pa.decimal128(18, 2))}),
+    "byte-stream-split.parquet",
+    use_dictionary=False,
+    column_encoding="BYTE_STREAM_SPLIT",
+)
