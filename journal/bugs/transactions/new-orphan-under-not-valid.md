@@ -19,8 +19,14 @@ Uncommitted rows have no stable ids, so `KeptOrphans` followed them by their val
 A model-run developer found that it also accepted the new one, if that statement gave the old one the other's values or primary key, as `SET id = id + 1` can. `AssignedKeys` now pairs the two versions of each updated orphan.
 Adding or dropping a column also changed the values by which a row was known, so that its removal was missed. The rows are now hashed again after such DDL, and any that has the key then counts as possibly old.
 
+A model-run tester of that fix found three more failures. The changes of a partial row omit its inherited values, so on a wide table without a primary key the pairs did not match, and a new orphan committed.
+`RENAME COLUMN` made every row with the key a possible old orphan, and so did a delete and reinsert in `WITH`, after which a valid commit was refused. A developer found that `ON CONFLICT DO NOTHING` in `WITH` could replace an old orphan.
+The common cause was that the check trusted a count, which each step estimated. The counts are gone: a row is exempt only if `KeptOrphans` has its hash, and a hash enters only in place of an old orphan's.
+`OrphanChanges` records the updates and removals of orphans for each write, including those of referential actions. A change that is missed now ends an exemption instead of passing it to another row.
+DDL that moves no row maps each hash to its successor. After a rewrite, the rows with a key stay exempt only if all of them were; PostgreSQL refuses such DDL while a check is pending.
+
 **Difference.** PostgreSQL checks a row again if its transaction has already written it, and so refuses the second update of an old orphan. Wharf accepts it, as both do in separate transactions. No new orphan results.
 
-**Cost.** In a transaction, a write that replaces rows under a deferrable `NOT VALID` key searches their parents twice more, and a catch-up whose changed rows include an orphan runs it again whole. An `UPDATE`, `MERGE` or upsert of such a table reads the old keys, and is not distributed.
+**Cost.** In a transaction, a write that replaces rows under a deferrable `NOT VALID` key searches their parents twice more, and a catch-up whose changed rows include an orphan runs it again whole. An `UPDATE`, `MERGE` or upsert of such a table reads the old keys, and is not distributed. So does a referential action on it. The check of a transaction that keeps an orphan reads the keys of its rows twice.
 
-**Test.** `ConstraintConflictTest.notValidKeyAcceptsOnlyTheOldOrphans` and `deferredNotValidKeyAcceptsOnlyTheOldOrphans`, and its `catchUpBesideAnOldOrphan` tests.
+**Test.** `KeptOrphanTest`, which includes random blocks against a model, `ConstraintConflictTest.notValidKeyAcceptsOnlyTheOldOrphans` and `deferredNotValidKeyAcceptsOnlyTheOldOrphans`, and its `catchUpBesideAnOldOrphan` tests.

@@ -13,29 +13,20 @@ import io.wharf.engine.admission.WriteReservation;
 import io.wharf.sql.command.Write;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowReader;
-import io.wharf.table.reference.KeptOrphans;
-import io.wharf.table.reference.ReferenceErrors;
 import io.wharf.table.reference.ReferenceSnapshot;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys without a parent that one statement gives to rows under a NOT VALID foreign key. A difference of snapshots cannot tell such a row from
- * an old orphan that keeps its key, so this class reads them from the changes. For a deferred check, it also pairs the versions of each orphan that keeps its key.
+ * an old orphan that keeps its key, so this class reads them from the changes.
  */
 final class AssignedKeys {
-    /** The approximate heap size of a {@link KeptOrphans.RowUpdate} with a short key. */
-    private static final long ROW_UPDATE_BYTES = 128;
-
     private final ListMultimap<TableReference, RowBatch> keysByReference = ArrayListMultimap.create();
-    private final ListMultimap<TableReference, KeptOrphans.RowUpdate> updatesByReference = ArrayListMultimap.create();
+    private final OrphanChanges orphanChanges = new OrphanChanges();
 
     /** Returns whether {@code write} can both remove an old orphan and store a new one. */
     static boolean mayReplaceOrphans(Write write, DatabaseSnapshot snapshot) {
@@ -46,7 +37,7 @@ final class AssignedKeys {
     }
 
     /** Returns the enforced foreign keys of {@code table} that its old rows may violate. */
-    private static List<TableReference> listReferences(TableDefinition table, DatabaseSnapshot snapshot) {
+    static List<TableReference> listReferences(TableDefinition table, DatabaseSnapshot snapshot) {
         return table.foreignKeys().stream().noneMatch(AssignedKeys::allowsOrphans)
                 ? List.of()
                 : snapshot.getCatalog().listReferences(table.id()).stream()
@@ -74,7 +65,6 @@ final class AssignedKeys {
             RowBatch oldKeys = RowReader.readAddresses(
                     snapshot.getTable(write.table().id()), columns, sortedAddresses, RowReader::readPositions);
             List<List<@Nullable Object>> assigned = new ArrayList<>();
-            IntList keptRows = new IntArrayList();
             RowBatch newKeys =
                     changes.selectColumns(Lists.transform(indexes, index -> Write.FIRST_COLUMN_INDEX + index));
             for (int row = 0; row < changes.rowCount(); row++) {
@@ -90,17 +80,7 @@ final class AssignedKeys {
                 if (insertFlags.getLong(row) != 0
                         && (oldKey == null || !Arrays.deepEquals(key.toArray(), oldKey.toArray()))) {
                     assigned.add(key);
-                } else if (insertFlags.getLong(row) != 0) {
-                    keptRows.add(row);
                 }
-            }
-            if (KeptOrphans.appliesTo(reference) && !keptRows.isEmpty()) {
-                Set<List<@Nullable String>> orphans = collectOrphanKeys(reference, oldKeys, snapshot);
-                keptRows.removeIf(row -> orphans.isEmpty()
-                        || !orphans.contains(ReferenceErrors.formatValues(
-                                oldKeys, Arrays.binarySearch(sortedAddresses, addresses.getLong(row)))));
-                reservation.addRetainedRows(ROW_UPDATE_BYTES * keptRows.size());
-                addUpdates(reference, write, changes.gather(keptRows.toIntArray(), keptRows.size()), snapshot);
             }
             RowBatch orphanKeys = ReferenceSnapshot.createSnapshot(snapshot, reference)
                     .selectOrphanKeys(RowBatch.of(Lists.transform(columns, ColumnDefinition::type), assigned));
@@ -111,47 +91,8 @@ final class AssignedKeys {
         }
     }
 
-    private static Set<List<@Nullable String>> collectOrphanKeys(
-            TableReference reference, RowBatch keys, DatabaseSnapshot snapshot) {
-        RowBatch orphanKeys =
-                ReferenceSnapshot.createSnapshot(snapshot, reference).selectOrphanKeys(keys);
-        return IntStream.range(0, orphanKeys.rowCount())
-                .mapToObj(row -> ReferenceErrors.formatValues(orphanKeys, row))
-                .collect(Collectors.toSet());
-    }
-
-    /** Each of {@code changes} replaces an orphan in {@code snapshot}, and keeps its key. */
-    private void addUpdates(TableReference reference, Write write, RowBatch changes, DatabaseSnapshot snapshot) {
-        List<ColumnDefinition> columns = KeptOrphans.listIdentifyingColumns(write.table(), reference);
-        long[] addresses = Arrays.copyOf(
-                ((LongVector) changes.getColumn(Write.DELETED_ADDRESS_INDEX)).getValues(), changes.rowCount());
-        long[] sortedAddresses = Arrays.stream(addresses).sorted().toArray();
-        RowBatch oldRows = RowReader.readAddresses(
-                        snapshot.getTable(write.table().id()), columns, sortedAddresses, RowReader::readPositions)
-                .gather(
-                        Arrays.stream(addresses)
-                                .mapToInt(address -> Arrays.binarySearch(sortedAddresses, address))
-                                .toArray(),
-                        addresses.length);
-        // The changes of partial rows omit the values of an inherited key.
-        int keyColumnCount = reference.key().columnIds().size();
-        RowBatch newRows = new RowBatch(
-                IntStream.range(0, columns.size())
-                        .mapToObj(index -> index < keyColumnCount
-                                ? oldRows.getColumn(index)
-                                : changes.getColumn(Write.FIRST_COLUMN_INDEX
-                                        + write.table().columns().indexOf(columns.get(index))))
-                        .toList(),
-                addresses.length);
-        updatesByReference.putAll(reference, KeptOrphans.RowUpdate.pairRows(reference, oldRows, newRows));
-    }
-
-    List<KeptOrphans.RowUpdate> getUpdates(TableReference reference) {
-        return updatesByReference.get(reference);
-    }
-
-    List<RowBatch> getKeys(TableReference reference) {
-        return keysByReference.get(reference);
+    OrphanChanges getOrphanChanges() {
+        return orphanChanges;
     }
 
     /** Throws 23503 if a recorded key of {@code reference} has no parent in {@code snapshot} either. */

@@ -15,6 +15,7 @@ import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stages the rows of a {@link Write#changes} query in a workspace, and collects the RETURNING rows. */
@@ -30,6 +31,7 @@ final class ChangeApplier implements AutoCloseable {
     private final List<RowBatch> returnedRows = new ArrayList<>();
     private @Nullable ChangedKeys changedKeys;
     private @Nullable AssignedKeys assignedKeys;
+    private Consumer<RowBatch> orphanRecorder = _ -> {};
     private boolean isNumbered;
 
     ChangeApplier(Write write, Workspace workspace, WriteReservation reservation, StatementScope scope) {
@@ -63,6 +65,14 @@ final class ChangeApplier implements AutoCloseable {
     /** Adds the later changes to {@code keys}, unless it is null. */
     void recordAssignments(@Nullable AssignedKeys keys) {
         assignedKeys = keys;
+        if (keys != null) {
+            recordOrphanChanges(keys.getOrphanChanges());
+        }
+    }
+
+    /** Adds the later changes to {@code changes}. {@link #recordAssignments} includes this. */
+    void recordOrphanChanges(OrphanChanges changes) {
+        orphanRecorder = changes.startWrite(write, snapshot, reservation);
     }
 
     /** Applies all of {@code changes}, and closes the stream. */
@@ -149,6 +159,7 @@ final class ChangeApplier implements AutoCloseable {
         if (assignedKeys != null) {
             assignedKeys.addChanges(write, changes, snapshot, reservation);
         }
+        orphanRecorder.accept(changes);
         RowBatch returned = writer.insertNewRows(changes);
         if (returned != null && returned.rowCount() > 0) {
             reservation.addRetainedRows(returned.getSizeBytes());

@@ -71,7 +71,8 @@ final class CompoundRun {
             }
             rowsByStep.put(step.name(), outcome.listReturnedRows());
         }
-        workspace = new ReferentialActions(checker, reservation, workspace).runActions(appliedWrites);
+        workspace = new ReferentialActions(checker, reservation, workspace, assignedKeys.getOrphanChanges())
+                .runActions(appliedWrites);
         return Objects.requireNonNull(outcome);
     }
 

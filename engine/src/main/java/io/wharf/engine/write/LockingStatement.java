@@ -98,7 +98,7 @@ public final class LockingStatement implements LoggedStatement, RowStream {
             after = changes.moveOnto(after, new RowBatch(List.of(), 0));
         }
         lastChanges = listChanges(before, after);
-        return after.recordKeptOrphans(before, _ -> List.of(), _ -> List.of());
+        return after.recordKeptOrphans(before, _ -> List.of(), false);
     }
 
     /** Returns whether the inputs of the last run are known to be the same in {@code before}. */
@@ -122,7 +122,7 @@ public final class LockingStatement implements LoggedStatement, RowStream {
                     .filter(changes -> rows.countRows(changes.tableId()) == 1)
                     .map(StatementChanges::createLivenessTest)
                     .toList();
-            return after.recordKeptOrphans(before, _ -> List.of(), _ -> List.of());
+            return after.recordKeptOrphans(before, _ -> List.of(), false);
         } finally {
             reservation.finishRun();
             reservation.releaseBulkChanges();

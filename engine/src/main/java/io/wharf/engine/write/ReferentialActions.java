@@ -32,14 +32,17 @@ final class ReferentialActions {
 
     private final ReferenceChecker checker;
     private final WriteReservation reservation;
+    private final OrphanChanges orphanChanges;
     private final Queue<AppliedWrite> pendingWrites = new ArrayDeque<>();
     private final MovedRows movedRows = new MovedRows();
     private Workspace workspace;
 
-    ReferentialActions(ReferenceChecker checker, WriteReservation reservation, Workspace workspace) {
+    ReferentialActions(
+            ReferenceChecker checker, WriteReservation reservation, Workspace workspace, OrphanChanges orphanChanges) {
         this.checker = checker;
         this.reservation = reservation;
         this.workspace = workspace;
+        this.orphanChanges = orphanChanges;
     }
 
     /** Returns whether the actions and checks of {@code write} can differ if it changes its rows one at a time. */
@@ -173,6 +176,7 @@ final class ReferentialActions {
                     applier = new ChangeApplier(write.get(), workspace, reservation, checker.scope());
                     openApplier.set(applier);
                     applier.recordKeys(changedKeys.get().orElse(null));
+                    applier.recordOrphanChanges(orphanChanges);
                 }
                 try (RowStream changes = checker.runAction(write.get(), keys, before)) {
                     for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {

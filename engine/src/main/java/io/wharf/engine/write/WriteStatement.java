@@ -336,7 +336,11 @@ public final class WriteStatement {
                     .isEmpty()) {
                 return written;
             }
-            changed = new ReferentialActions(new ReferenceChecker(executor, scope), reservation, written)
+            changed = new ReferentialActions(
+                            new ReferenceChecker(executor, scope),
+                            reservation,
+                            written,
+                            assignedKeys.getOrphanChanges())
                     .runActions(List.of(new ReferentialActions.AppliedWrite(
                             write, changedKeys, before.getSnapshot(), written.getSnapshot())));
             hasReferentialActions |= changed != written;
@@ -348,7 +352,10 @@ public final class WriteStatement {
     /** Ends the step from {@code before} to {@code after}, and returns {@code after} with what a deferred check needs to know of it. */
     private Workspace recordKeptOrphans(Workspace before, Workspace after) {
         Workspace result = sharesTransaction
-                ? after.recordKeptOrphans(before, assignedKeys::getKeys, assignedKeys::getUpdates)
+                ? after.recordKeptOrphans(
+                        before,
+                        assignedKeys.getOrphanChanges()::getWrites,
+                        plan.getCommand() instanceof Command.RewriteTable)
                 : after;
         assignedKeys = new AssignedKeys();
         return result;

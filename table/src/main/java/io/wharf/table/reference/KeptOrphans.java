@@ -3,8 +3,10 @@ package io.wharf.table.reference;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ForeignKey;
@@ -12,54 +14,67 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.RowIdSpace;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.HashSet;
+import io.wharf.table.RowReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePBag;
-import org.pcollections.HashTreePMap;
+import org.pcollections.HashTreePSet;
 import org.pcollections.PBag;
-import org.pcollections.PMap;
+import org.pcollections.PSet;
 
 /**
  * The uncommitted rows that may violate one deferrable NOT VALID foreign key, because they are versions of old orphans with unchanged keys.
  * The net difference of a transaction cannot tell them from new orphans, so each step updates this record. Keys are in text format.
+ *
+ * <p>Uncommitted rows have no stable ids, so the record has the hashes of their {@link #listIdentifyingColumns}. A row is exempt only if the record
+ * has its hash, and a hash enters the record only in place of that of an old orphan. A change that the record misses thus ends an exemption.
  */
 public final class KeptOrphans {
-    static final KeptOrphans EMPTY = new KeptOrphans(HashTreePMap.empty(), List.of());
+    static final KeptOrphans EMPTY = new KeptOrphans(HashTreePSet.empty(), HashTreePBag.empty());
 
-    /**
-     * The kept orphans with one key. Uncommitted rows have no stable ids, so {@code rowHashes} identify them by their primary keys, or without
-     * one by all their values. A step without {@link RowUpdate}s may also add the hashes of new orphans.
-     */
-    private record Group(int rowCount, PBag<Long> rowHashes) {
-        static final Group EMPTY = new Group(0, HashTreePBag.empty());
-    }
+    /** The orphans that one write has replaced or deleted, all at once. The hashes are those of {@link #hashRow}. */
+    public static final class WriteChanges {
+        private final LongList oldHashes = new LongArrayList();
+        private final LongList newHashes = new LongArrayList();
+        private final LongList removedHashes = new LongArrayList();
 
-    /** An update of an orphan that keeps its {@code key}. The hashes are those of {@link Group#rowHashes}. */
-    public record RowUpdate(List<@Nullable String> key, long oldHash, long newHash) {
-        /** {@code oldRows} and {@code newRows} have the {@link #listIdentifyingColumns} of {@code reference}. */
-        public static List<RowUpdate> pairRows(TableReference reference, RowBatch oldRows, RowBatch newRows) {
-            RowBatch keys = selectKeys(oldRows, reference);
-            return IntStream.range(0, oldRows.rowCount())
-                    .mapToObj(row -> new RowUpdate(
-                            ReferenceErrors.formatValues(keys, row), hashRow(oldRows, row), hashRow(newRows, row)))
-                    .toList();
+        /** Records an update that keeps the key. */
+        public void addUpdate(long oldHash, long newHash) {
+            oldHashes.add(oldHash);
+            newHashes.add(newHash);
+        }
+
+        /** Records a deletion, or an update that changes the key. */
+        public void addRemoval(long oldHash) {
+            removedHashes.add(oldHash);
+        }
+
+        /** Gives each new version the exemption of its old one. A new version may have the hash of another row's old one. */
+        private void transferExemptions(Multiset<Long> exemptHashes) {
+            LongList transferred = new LongArrayList();
+            for (int index = 0; index < oldHashes.size(); index++) {
+                if (exemptHashes.remove(oldHashes.getLong(index))) {
+                    transferred.add(newHashes.getLong(index));
+                }
+            }
+            removedHashes.forEach((long hash) -> exemptHashes.remove(hash));
+            exemptHashes.addAll(transferred);
         }
     }
 
-    private final PMap<List<@Nullable String>, Group> groupsByKey;
+    /** Includes the key of each exempt row, so that rows with other keys need no hashes. */
+    private final PSet<List<@Nullable String>> keys;
 
-    /** The {@link #listIdentifyingColumns} when the hashes were computed. */
-    private final List<ColumnDefinition> hashedColumns;
+    private final PBag<Long> rowHashes;
 
-    private KeptOrphans(PMap<List<@Nullable String>, Group> groupsByKey, List<ColumnDefinition> hashedColumns) {
-        this.hashedColumns = hashedColumns;
-        this.groupsByKey = groupsByKey;
+    private KeptOrphans(PSet<List<@Nullable String>> keys, PBag<Long> rowHashes) {
+        this.keys = keys;
+        this.rowHashes = rowHashes;
     }
 
     /** Returns whether the child of {@code reference} may have old orphans, and its check may be deferred. */
@@ -71,29 +86,39 @@ public final class KeptOrphans {
 
     /** Returns whether {@code other} exempts the same rows. */
     public boolean hasSameRows(KeptOrphans other) {
-        return groupsByKey.equals(other.groupsByKey);
-    }
-
-    private boolean isEmpty() {
-        return groupsByKey.isEmpty();
+        return rowHashes.equals(other.rowHashes);
     }
 
     /** Throws 23503 if an uncommitted row of the child in {@code current} has no parent, and is no kept orphan. */
     public void checkUncommittedRows(ReferenceSnapshot current) {
-        Multiset<List<@Nullable String>> orphanKeys = HashMultiset.create();
-        current.forEachOrphan(selectUncommittedRows(current), key -> {
-            if (orphanKeys.add(key, 1) >= groupsByKey.getOrDefault(key, Group.EMPTY).rowCount) {
+        RowSelection rows = selectUncommittedRows(current);
+        Multiset<List<@Nullable String>> exemptKeys = HashMultiset.create();
+        if (!rowHashes.isEmpty()) {
+            Multiset<Long> unmatchedHashes = HashMultiset.create(rowHashes);
+            hashRows(rows, current, keys).forEach((key, hash) -> {
+                if (unmatchedHashes.remove(hash)) {
+                    exemptKeys.add(key);
+                }
+            });
+        }
+        current.forEachOrphan(rows, key -> {
+            if (!exemptKeys.remove(key)) {
                 throw ReferenceErrors.createMissingParentError(current.reference(), key);
             }
         });
     }
 
-    /** Returns the record after the step from {@code earlier} to {@code current}, which has given {@code assignedKeys} to new or updated rows, and has made {@code updates}. */
+    /**
+     * Returns the record after the step from {@code earlier} to {@code current}.
+     *
+     * @param writes in the order of their execution. They may omit a row that was only moved, and the changes of a step that only deletes rows
+     * @param rewritesTable whether the step is DDL that computes each row again
+     */
     public KeptOrphans applyStep(
             @Nullable ReferenceSnapshot earlier,
             ReferenceSnapshot current,
-            List<RowBatch> assignedKeys,
-            List<RowUpdate> updates) {
+            List<WriteChanges> writes,
+            boolean rewritesTable) {
         if (earlier == null
                 || earlier.child().getDefinition().foreignKeys().stream()
                         .noneMatch(
@@ -104,131 +129,86 @@ public final class KeptOrphans {
         }
         RowSelection removed = RowSelection.selectDifference(earlier.child(), current.child());
         RowSelection added = RowSelection.selectDifference(current.child(), earlier.child());
-        if (removed.sumOverBatches(List.of(), RowBatch::rowCount) == 0 || (isEmpty() && !current.hasOrphans(added))) {
+        boolean hasSameColumns = listColumns(earlier).equals(listColumns(current));
+        if (removed.sumOverBatches(List.of(), RowBatch::rowCount) == 0) {
+            return hasSameColumns || rowHashes.isEmpty() ? this : rehashRows(earlier, current);
+        } else if (rowHashes.isEmpty() && !current.hasOrphans(added)) {
             return this;
         }
-        Multiset<List<@Nullable String>> committedKeys = earlier.collectOrphans(filterRows(removed, false));
-        Set<List<@Nullable String>> keys = new HashSet<>(committedKeys.elementSet());
-        RowSelection removedUncommitted = filterRows(removed, true);
-        if (!isEmpty()) {
-            removedUncommitted.forEachBatch(
-                    current.reference().getChildColumns(),
-                    batch -> listKeys(batch).stream()
-                            .filter(groupsByKey::containsKey)
-                            .forEach(keys::add));
-        }
-        if (keys.isEmpty()) {
+        RowSelection committed = filterRows(removed, false);
+        Set<List<@Nullable String>> committedKeys =
+                earlier.collectOrphans(committed).elementSet();
+        PSet<List<@Nullable String>> newKeys = keys.plusAll(committedKeys);
+        if (newKeys.isEmpty()) {
             return this;
         }
-        Multiset<List<@Nullable String>> assigned = HashMultiset.create();
-        assignedKeys.forEach(
-                batch -> listKeys(batch).stream().filter(keys::contains).forEach(assigned::add));
-        ListMultimap<List<@Nullable String>, Long> removedHashes =
-                hashRows(removedUncommitted, current.reference(), keys);
-        ListMultimap<List<@Nullable String>, Long> addedHashes = hashRows(added, current.reference(), keys);
-        ListMultimap<List<@Nullable String>, Long> committedHashes =
-                hashRows(filterRows(removed, false), current.reference(), committedKeys.elementSet());
-        ListMultimap<List<@Nullable String>, RowUpdate> updatesByKey = Multimaps.index(updates, RowUpdate::key);
-        PMap<List<@Nullable String>, Group> groups = refreshHashes(earlier);
-        for (List<@Nullable String> key : keys) {
-            Multiset<Long> committedRows = HashMultiset.create(committedHashes.get(key));
-            Multiset<Long> removedRows = HashMultiset.create(removedHashes.get(key));
-            Multiset<Long> addedRows = HashMultiset.create(addedHashes.get(key));
-            Group group = applyUpdates(
-                    groups.getOrDefault(key, Group.EMPTY),
-                    updatesByKey.get(key),
-                    committedRows,
-                    removedRows,
-                    addedRows,
-                    assigned.count(key));
-            groups = group.rowCount == 0 ? groups.minus(key) : groups.plus(key, group);
+        ListMultimap<List<@Nullable String>, Long> committedHashes = hashRows(committed, earlier, committedKeys);
+        if (rewritesTable || !hasSameColumns) {
+            return applyRewrite(earlier, current, newKeys, committedHashes);
         }
-        return new KeptOrphans(groups, listIdentifyingColumns(current.child().getDefinition(), current.reference()));
-    }
-
-    /** Returns the groups for the rows of {@code snapshot}. If DDL has changed the hashed columns, any uncommitted row may be a kept orphan. */
-    private PMap<List<@Nullable String>, Group> refreshHashes(ReferenceSnapshot snapshot) {
-        if (isEmpty()
-                || hashedColumns.equals(
-                        listIdentifyingColumns(snapshot.child().getDefinition(), snapshot.reference()))) {
-            return groupsByKey;
-        }
-        ListMultimap<List<@Nullable String>, Long> hashes =
-                hashRows(selectUncommittedRows(snapshot), snapshot.reference(), groupsByKey.keySet());
-        PMap<List<@Nullable String>, Group> groups = groupsByKey;
-        for (List<@Nullable String> key : groupsByKey.keySet()) {
-            groups = groups.plus(
-                    key, new Group(groups.getOrDefault(key, Group.EMPTY).rowCount, HashTreePBag.from(hashes.get(key))));
-        }
-        return groups;
-    }
-
-    /** Gives each new version the exemption of its old one, and passes the step's other differences to {@link #updateGroup}. It modifies the multisets. */
-    private static Group applyUpdates(
-            Group group,
-            List<RowUpdate> updates,
-            Multiset<Long> committed,
-            Multiset<Long> removed,
-            Multiset<Long> added,
-            int assignedCount) {
-        int rowCount = group.rowCount;
-        PBag<Long> hashes = group.rowHashes;
-        List<Long> newHashes = new ArrayList<>();
-        for (RowUpdate update : updates) {
-            // The differences lack the intermediate versions of a row that a batch updates several times.
-            if (!added.contains(update.newHash)) {
-                continue;
-            }
-            if (committed.remove(update.oldHash)) {
-                rowCount++;
-                newHashes.add(update.newHash);
-            } else if (!removed.remove(update.oldHash)) {
-                continue;
-            } else if (hashes.contains(update.oldHash)) {
-                hashes = hashes.minus(update.oldHash);
-                newHashes.add(update.newHash);
-            }
-            added.remove(update.newHash);
-        }
-        // A new version may have the hash of a row that the step has deleted, so its hash is added last.
-        Group updated = updateGroup(new Group(rowCount, hashes), committed.size(), removed, added, assignedCount);
-        return new Group(updated.rowCount, updated.rowHashes.plusAll(newHashes));
-    }
-
-    /** The step has removed {@code committedCount} committed orphans of the key. If it is unknown which rows have lost the key, the old orphans have. */
-    private static Group updateGroup(
-            Group group, int committedCount, Multiset<Long> removed, Multiset<Long> addedHashes, int assignedCount) {
-        Multiset<Long> added = HashMultiset.create();
-        // A row that was only moved, or that has kept its primary key, is in both lists.
-        for (long hash : addedHashes) {
-            if ((assignedCount > 0 && group.rowHashes.contains(hash)) || !removed.remove(hash)) {
-                added.add(hash);
+        Multiset<Long> exemptHashes = HashMultiset.create(committedHashes.values());
+        PBag<Long> untouchedHashes = rowHashes;
+        for (Long hash : hashRows(filterRows(removed, true), current, keys).values()) {
+            if (untouchedHashes.contains(hash)) {
+                untouchedHashes = untouchedHashes.minus(hash);
+                exemptHashes.add(hash);
             }
         }
-        PBag<Long> remainingHashes = group.rowHashes;
-        for (Long hash : removed) {
-            remainingHashes = remainingHashes.minus(hash);
+        if (exemptHashes.isEmpty()) {
+            return this;
         }
-        int replacedCount = committedCount + group.rowHashes.size() - remainingHashes.size();
-        int lostCount = committedCount + removed.size() - (added.size() - assignedCount);
-        return new Group(
-                Math.max(0, group.rowCount + committedCount - Math.clamp(lostCount, 0, replacedCount)),
-                replacedCount == 0 ? remainingHashes : remainingHashes.plusAll(added));
+        writes.forEach(write -> write.transferExemptions(exemptHashes));
+        Multiset<Long> addedHashes =
+                HashMultiset.create(hashRows(added, current, newKeys).values());
+        return new KeptOrphans(newKeys, untouchedHashes.plusAll(Multisets.intersection(exemptHashes, addedHashes)));
+    }
+
+    /** Returns the record after DDL that has changed the identifying columns, and has removed no row. */
+    private KeptOrphans rehashRows(ReferenceSnapshot earlier, ReferenceSnapshot current) {
+        RowSelection rows = selectUncommittedRows(earlier);
+        ListMultimap<List<@Nullable String>, Long> oldHashes = hashRows(rows, earlier, keys);
+        ListMultimap<List<@Nullable String>, Long> newHashes = hashRows(rows, current, keys);
+        WriteChanges changes = new WriteChanges();
+        for (List<@Nullable String> key : oldHashes.keySet()) {
+            Streams.forEachPair(oldHashes.get(key).stream(), newHashes.get(key).stream(), changes::addUpdate);
+        }
+        Multiset<Long> exemptHashes = HashMultiset.create(rowHashes);
+        changes.transferExemptions(exemptHashes);
+        return new KeptOrphans(keys, HashTreePBag.from(exemptHashes));
+    }
+
+    /** The versions of a rewritten row cannot be paired, so the rows with a key stay exempt only if all of them were. */
+    private KeptOrphans applyRewrite(
+            ReferenceSnapshot earlier,
+            ReferenceSnapshot current,
+            PSet<List<@Nullable String>> newKeys,
+            ListMultimap<List<@Nullable String>, Long> committedHashes) {
+        ListMultimap<List<@Nullable String>, Long> oldHashes =
+                hashRows(selectUncommittedRows(earlier), earlier, newKeys);
+        ListMultimap<List<@Nullable String>, Long> newHashes =
+                hashRows(selectUncommittedRows(current), current, newKeys);
+        Multiset<Long> oldExemptHashes = HashMultiset.create(rowHashes);
+        PBag<Long> exemptHashes = HashTreePBag.empty();
+        for (List<@Nullable String> key : newHashes.keySet()) {
+            if (Multisets.containsOccurrences(oldExemptHashes, HashMultiset.create(oldHashes.get(key)))
+                    && newHashes.get(key).size()
+                            <= oldHashes.get(key).size()
+                                    + committedHashes.get(key).size()) {
+                exemptHashes = exemptHashes.plusAll(newHashes.get(key));
+            }
+        }
+        return new KeptOrphans(newKeys, exemptHashes);
     }
 
     /** The rows that precede a constraint are exempt from it. */
     private static KeptOrphans collectUncommittedOrphans(ReferenceSnapshot current) {
         RowSelection rows = selectUncommittedRows(current);
         Set<List<@Nullable String>> keys = current.collectOrphans(rows).elementSet();
-        if (keys.isEmpty()) {
-            return EMPTY;
-        }
-        ListMultimap<List<@Nullable String>, Long> hashes = hashRows(rows, current.reference(), keys);
-        PMap<List<@Nullable String>, Group> groups = HashTreePMap.empty();
-        for (List<@Nullable String> key : keys) {
-            groups = groups.plus(key, new Group(hashes.get(key).size(), HashTreePBag.from(hashes.get(key))));
-        }
-        return new KeptOrphans(groups, listIdentifyingColumns(current.child().getDefinition(), current.reference()));
+        return keys.isEmpty()
+                ? EMPTY
+                : new KeptOrphans(
+                        HashTreePSet.from(keys),
+                        HashTreePBag.from(hashRows(rows, current, keys).values()));
     }
 
     private static RowSelection selectUncommittedRows(ReferenceSnapshot snapshot) {
@@ -244,12 +224,8 @@ public final class KeptOrphans {
                 rows.other());
     }
 
-    private static List<List<@Nullable String>> listKeys(RowBatch batch) {
-        List<List<@Nullable String>> keys = new ArrayList<>();
-        for (int row = 0; row < batch.rowCount(); row++) {
-            keys.add(ReferenceErrors.formatValues(batch, row));
-        }
-        return keys;
+    private static List<ColumnDefinition> listColumns(ReferenceSnapshot snapshot) {
+        return listIdentifyingColumns(snapshot.child().getDefinition(), snapshot.reference());
     }
 
     /** Returns the columns of the child's key, followed by the others whose values identify a row. */
@@ -263,31 +239,46 @@ public final class KeptOrphans {
                 .toList();
     }
 
-    /** Returns the {@link Group#rowHashes} of those of {@code rows} that have one of {@code keys}. */
+    /** Returns the hashes of those of {@code rows} that have one of {@code keys}, in the order of the rows. */
     private static ListMultimap<List<@Nullable String>, Long> hashRows(
-            RowSelection rows, TableReference reference, Set<List<@Nullable String>> keys) {
+            RowSelection rows, ReferenceSnapshot snapshot, Set<List<@Nullable String>> keys) {
         ListMultimap<List<@Nullable String>, Long> hashes =
                 MultimapBuilder.hashKeys().arrayListValues(1).build();
-        rows.forEachBatch(listIdentifyingColumns(rows.table().getDefinition(), reference), batch -> {
-            RowBatch keyValues = selectKeys(batch, reference);
-            for (int row = 0; row < batch.rowCount(); row++) {
-                List<@Nullable String> key = ReferenceErrors.formatValues(keyValues, row);
-                if (keys.contains(key)) {
-                    hashes.put(key, hashRow(batch, row));
+        if (keys.isEmpty()) {
+            return hashes;
+        }
+        List<ColumnDefinition> keyColumns = snapshot.reference().getChildColumns();
+        List<ColumnDefinition> columns = listColumns(snapshot);
+        rows.forEachPositionBatch((segment, positions) -> {
+            RowBatch keyValues = RowReader.readPositions(segment.data(), keyColumns, positions);
+            int[] matchingRows = IntStream.range(0, positions.length)
+                    .filter(row -> keys.contains(ReferenceErrors.formatValues(keyValues, row)))
+                    .toArray();
+            if (matchingRows.length > 0) {
+                RowBatch values = RowReader.readPositions(
+                        segment.data(),
+                        columns,
+                        IntStream.of(matchingRows).map(row -> positions[row]).toArray());
+                for (int index = 0; index < matchingRows.length; index++) {
+                    hashes.put(
+                            ReferenceErrors.formatValues(keyValues, matchingRows[index]),
+                            hashRow(ReferenceErrors.formatValues(values, index)));
                 }
             }
         });
         return hashes;
     }
 
-    private static RowBatch selectKeys(RowBatch rows, TableReference reference) {
-        return new RowBatch(
-                rows.columns().subList(0, reference.key().columnIds().size()), rows.rowCount());
-    }
-
-    private static long hashRow(RowBatch rows, int rowIndex) {
-        return Hashing.farmHashFingerprint64()
-                .hashString(ReferenceErrors.formatValues(rows, rowIndex).toString(), StandardCharsets.UTF_8)
-                .asLong();
+    /** {@code values} are those of the {@link #listIdentifyingColumns}, in text format. */
+    public static long hashRow(List<@Nullable String> values) {
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        for (String value : values) {
+            if (value == null) {
+                hasher.putInt(-1);
+            } else {
+                hasher.putInt(value.length()).putUnencodedChars(value);
+            }
+        }
+        return hasher.hash().asLong();
     }
 }

@@ -5,6 +5,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.RowReader;
+import io.wharf.table.Segment;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableDifference;
@@ -12,6 +13,7 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
@@ -29,6 +31,12 @@ record RowSelection(TableState table, List<TableSegment> segments, TableState ot
 
     /** The memory does not depend on the number of segments. */
     void forEachBatch(List<ColumnDefinition> columns, Consumer<RowBatch> consumer) {
+        forEachPositionBatch(
+                (segment, positions) -> consumer.accept(RowReader.readPositions(segment.data(), columns, positions)));
+    }
+
+    /** As {@link #forEachBatch}, for a {@code consumer} that reads the rows itself. */
+    void forEachPositionBatch(BiConsumer<Segment, int[]> consumer) {
         for (TableSegment segment : segments) {
             // A catch-up gives other ids to the rows of a staged file.
             List<TableSegment> counterparts = segment.getFirstRowId() >= RowIdSpace.STAGED.firstId
@@ -49,7 +57,7 @@ record RowSelection(TableState table, List<TableSegment> segments, TableState ot
                                             start + MAX_BATCH_ROW_COUNT,
                                             rows.positions().size()))
                             .toIntArray();
-                    consumer.accept(RowReader.readPositions(rows.segment().data(), columns, positions));
+                    consumer.accept(rows.segment(), positions);
                 }
             }
         }

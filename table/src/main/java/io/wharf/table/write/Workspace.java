@@ -480,11 +480,9 @@ public final class Workspace {
                 staged.withStepKeys(staged.stepKeys().withKeptOrphans(reference.key(), orphans)));
     }
 
-    /** Updates the {@link KeptOrphans} for the step from {@code before}, which has given {@code assignedKeys} to new or updated rows, and has made {@code updates}. */
+    /** Updates the {@link KeptOrphans} for the step from {@code before}. See {@link KeptOrphans#applyStep}. */
     public Workspace recordKeptOrphans(
-            Workspace before,
-            Function<TableReference, List<RowBatch>> assignedKeys,
-            Function<TableReference, List<KeptOrphans.RowUpdate>> updates) {
+            Workspace before, Function<TableReference, List<KeptOrphans.WriteChanges>> writes, boolean rewritesTable) {
         Workspace result = this;
         for (TableReference reference : listChangedReferences(before)) {
             long childId = reference.child().id();
@@ -494,8 +492,8 @@ public final class Workspace {
                         .applyStep(
                                 current.findEarlierSnapshot(before.view),
                                 current,
-                                assignedKeys.apply(reference),
-                                updates.apply(reference));
+                                writes.apply(reference),
+                                rewritesTable);
                 result = result.withKeptOrphans(reference, orphans);
             }
         }
