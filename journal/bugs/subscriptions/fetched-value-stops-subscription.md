@@ -10,7 +10,7 @@ with 23514 for a row that the publisher never had, with 42703 if the publisher h
 **Fix:** In the retry after an error, and in a copy, each statement on a row with fetched values has a savepoint. A row that violates a constraint is left out until its next change, and the error is reported only if none replaces it before the commit.
 Holding all such rows back until the commit was rejected, because their heap would have no bound.
 
-`PublisherColumns` finds a column whose name is gone among those between its neighbors. A renamed one is read, a dropped one is NULL, and an ambiguous one gives the error for an absent value.
+`PublisherColumns` finds a column whose name is gone by its position, [if that is certain](large-value-of-another-column.md). A renamed one is read, a dropped one is NULL, and an ambiguous one gives the error for an absent value.
 Without the table privilege, the read omits `xmin`, and the commit waits for the snapshot's position.
 
 **Cost:** One more catalog query for each value. A violation repeats the uncommitted transactions once, with one statement for each change of such a row.

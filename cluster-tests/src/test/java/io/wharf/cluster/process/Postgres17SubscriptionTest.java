@@ -88,6 +88,28 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "cannot send a transaction")
+    void appliesAnOpenTransactionWhoseSuccessorHasANarrowerFilter() throws SQLException {
+        executeOnSource("CREATE PUBLICATION extra FOR TABLE items");
+        alterSubscription("ENABLE");
+        alterSubscription("ADD PUBLICATION extra");
+        awaitMarker();
+        awaitMarker();
+        alterSubscription("DISABLE");
+        executeOnSource("CREATE PUBLICATION second FOR TABLE orders WHERE (id > 10)");
+        executeOnSource("ALTER PUBLICATION second ADD TABLE markers");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (5), (15)");
+            executeOnSource("DROP PUBLICATION changes, extra");
+            TestCluster.executeSql(older, "INSERT INTO orders VALUES (16); COMMIT");
+        }
+        alterSubscription("SET PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        awaitRowsWithoutError("SELECT id FROM orders WHERE id > 10");
+    }
+
+    @Test
     @KnownIssue(failurePattern = "the number of failed streams")
     void opensNoStreamForEachTransactionAfterAnAddedPublicationIsDropped() throws SQLException {
         int transactionCount = 40;

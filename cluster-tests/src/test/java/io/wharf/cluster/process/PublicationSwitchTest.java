@@ -111,6 +111,47 @@ class PublicationSwitchTest extends SubscriptionTestBase {
         assertThat(readRows(target, "TABLE orders")).isEmpty();
     }
 
+    @Test
+    @KnownIssue(failurePattern = "all replication slots are in use")
+    void verifiesTheLastTransactionWithoutAFreeSlot() throws Exception {
+        copySlotAndEnable();
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1001)");
+            executeOnSource("ALTER PUBLICATION changes SET TABLE markers, orders");
+            executeOnSource("INSERT INTO orders VALUES (1002)");
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        awaitSameRows("TABLE orders");
+        disableAndRewindSlot();
+        try {
+            executeOnSource("""
+                    SELECT pg_create_physical_replication_slot('filler_' || generate_series(1,
+                        current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots)))""");
+            insertOrders(1, 1);
+            alterSubscription("ENABLE");
+
+            awaitRowsWithoutError("TABLE orders");
+        } finally {
+            executeOnSource(
+                    "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name LIKE 'filler%'");
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "temp_file_limit")
+    void replacesDroppedPublicationsWithinTheTemporaryFileLimit() throws SQLException {
+        executeOnSource("ALTER DATABASE %s SET temp_file_limit = '1MB'".formatted(databaseName));
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        executeOnSource("CREATE TABLE unpublished AS SELECT repeat('x', 100000) FROM generate_series(1, 100)");
+        insertOrders(1, 1);
+        executeOnSource("ALTER PUBLICATION second ADD TABLE orders; DROP PUBLICATION changes");
+        insertOrders(2, 2);
+        alterSubscription("SET PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        awaitRowsWithoutError("TABLE orders");
+    }
+
     private void copySlotAndEnable() throws SQLException {
         executeOnSource("SELECT pg_copy_logical_replication_slot('%s', '%1$s_copy')".formatted(databaseName));
         alterSubscription("ENABLE");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.bench.harness.PostgresServer;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
@@ -431,6 +432,109 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
+    void readsNoOtherColumnAfterTheNameOfANeighborIsReused() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnBoth("ALTER TABLE orders ADD size int, ADD body text");
+        executeOnSource(
+                "ALTER TABLE orders ALTER body SET STORAGE EXTERNAL; UPDATE orders SET body = repeat('z', 9000)");
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource("""
+                ALTER TABLE orders DROP size, ADD size int; ALTER TABLE orders RENAME body TO content;
+                ALTER TABLE orders ADD status text DEFAULT 'draft'""");
+        alterSubscription("ENABLE");
+
+        awaitError("no longer has that value");
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "no longer has that value")
+    void readsARenamedLargeColumnAfterAnotherColumnIsAdded() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource("ALTER TABLE orders RENAME note TO body; ALTER TABLE orders ADD status text");
+        alterSubscription("ENABLE");
+
+        awaitRowsWithoutError("SELECT id FROM orders");
+        assertThat(readRows(target, "SELECT length(note) FROM orders")).containsExactly("9000", "9000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE orders SET size = 1", "UPDATE orders SET note = 'short'"})
+    void stopsIfALocalRowHasTheKeyOfARowThatEntersTheRowFilter(String laterSql) throws Exception {
+        subscribeToFilteredOrders();
+        executeOnBoth("ALTER TABLE orders ADD size int");
+        executeOnTarget("INSERT INTO orders VALUES (1, 2, 'local')");
+        executeOnSource("UPDATE orders SET tenant = 2; " + laterSql);
+        alterSubscription("ENABLE");
+
+        // Only a retry isolates the rows with fetched values.
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        TestCluster.queryLong(target, "SELECT apply_error_count FROM pg_stat_subscription_stats") > 2
+                                || readRows(target, "SELECT id FROM orders").contains("2"));
+        assertThat(readRows(target, "SELECT id, left(note, 9) FROM orders")).containsExactly("1|local");
+        awaitError("23505");
+        executeOnTarget("DELETE FROM orders");
+        awaitSameRows("SELECT id, size, md5(note) FROM orders");
+    }
+
+    @Test
+    void keepsALocalRowWhoseKeyAnOmittedRowHad() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnTarget("INSERT INTO orders VALUES (1, 2, 'local')");
+        executeOnSource("UPDATE orders SET tenant = 2; DELETE FROM orders");
+        alterSubscription("ENABLE");
+
+        awaitMarker();
+        assertThat(readRows(target, "TABLE orders")).containsExactly("1|2|local");
+    }
+
+    @Test
+    void endsTheSnapshotOfAPausedOwner() throws Exception {
+        subscribeToFilteredOrders();
+        String ownerId = cluster.getOwnerNode(databaseName);
+        try (Connection lockHolder = postgres.connect(databaseName)) {
+            String sessionQuery = blockApplierWithSnapshot(lockHolder);
+            cluster.pauseNode(ownerId);
+            try {
+                TestCluster.executeSql(lockHolder, "ROLLBACK");
+                awaitSameRows("SELECT id, md5(note) FROM orders");
+                await().atMost(TIMEOUT)
+                        .untilAsserted(
+                                () -> assertThat(readRows(source, sessionQuery)).isEmpty());
+            } finally {
+                cluster.resumeNode(ownerId);
+            }
+        }
+        await().atMost(TIMEOUT).until(() -> cluster.getOwnerNode(databaseName).equals(ownerId));
+        awaitMarker();
+    }
+
+    @Test
+    void holdsASnapshotBeyondThePublishersTransactionTimeout() throws Exception {
+        subscribeToFilteredOrders();
+        try (Connection lockHolder = postgres.connect(databaseName)) {
+            executeOnSource("ALTER DATABASE %s SET transaction_timeout = '1s'".formatted(databaseName));
+            String sessionQuery = blockApplierWithSnapshot(lockHolder);
+            executeOnSource("SELECT pg_sleep(2)");
+            assertThat(readRows(source, sessionQuery)).hasSize(1);
+        }
+        awaitSameRows("SELECT id, md5(note) FROM orders");
+    }
+
+    /** Blocks the subscription in its read of large values, and returns a query for the publisher's session that has the snapshot. */
+    private String blockApplierWithSnapshot(Connection lockHolder) throws SQLException {
+        executeOnSource("UPDATE orders SET tenant = 2");
+        TestCluster.executeSql(lockHolder, "BEGIN; LOCK TABLE orders");
+        alterSubscription("ENABLE");
+        String query =
+                "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock' AND query LIKE '%octet_length%'";
+        List<String> processIds = await().atMost(TIMEOUT).until(() -> readRows(source, query), rows -> !rows.isEmpty());
+        return "SELECT 1 FROM pg_stat_activity WHERE pid = " + processIds.getFirst();
+    }
+
+    @Test
     void readsALargeValueWithColumnPrivileges() throws Exception {
         subscribeToFilteredOrders();
         executeOnSource(
@@ -602,6 +706,8 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         awaitMarker();
         awaitMarker();
         alterSubscription("DISABLE");
+        String activityQuery = "SELECT 1 FROM pg_replication_slots WHERE active AND database = current_database()";
+        await().atMost(TIMEOUT).until(() -> readRows(source, activityQuery).isEmpty());
     }
 
     @Test

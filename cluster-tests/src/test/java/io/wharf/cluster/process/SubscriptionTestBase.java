@@ -124,6 +124,16 @@ abstract class SubscriptionTestBase {
                         .isEqualTo(expectedRows));
     }
 
+    /** Like {@link #awaitSameRows}, but fails at the first error of the subscription. */
+    void awaitRowsWithoutError(String query) throws SQLException {
+        List<String> expectedRows = readRows(source, query);
+        await().atMost(TIMEOUT).until(() -> {
+            assertThat(readRows(target, "SELECT last_error FROM pg_stat_subscription"))
+                    .containsExactly("null");
+            return readRows(target, query).equals(expectedRows);
+        });
+    }
+
     static List<String> readRows(Connection connection, String query) throws SQLException {
         List<String> rows = new ArrayList<>();
         try (Statement statement = connection.createStatement();

@@ -44,13 +44,18 @@ record ChangeApplier(
         }
         List<@Nullable String> oldRow = change.oldRow();
         List<@Nullable String> newRow = change.newRow();
+        // A row that has the key of an omitted row is a local one.
+        boolean deletesOldRow = oldRow != null && !fetchedValues.isOmitted(change.relation(), oldRow);
         boolean lacksOldValues = oldRow == null || fetchedValues.removeRow(change.relation(), oldRow);
-        if (!lacksOldValues || newRow == null) {
+        if (!lacksOldValues) {
             changes.addChange(change);
             return;
         }
-        if (oldRow != null) {
+        if (deletesOldRow) {
             changes.addChange(change.withRows(oldRow, null));
+        }
+        if (newRow == null) {
+            return;
         }
         if (newRow.contains(ChangeDecoder.UNCHANGED)) {
             // The size of a batch does not include fetched values, so at most one row has them.

@@ -49,6 +49,11 @@ final class FetchedValues implements AutoCloseable {
         omitRow(createKey(change.relation(), Objects.requireNonNull(change.newRow())), () -> violation);
     }
 
+    /** Returns whether the publisher's row with the key of {@code row} is not inserted. */
+    boolean isOmitted(ChangeDecoder.Relation relation, List<@Nullable String> row) {
+        return !absentValues.isEmpty() && absentValues.containsKey(createKey(relation, row));
+    }
+
     private void omitRow(RowKey key, Supplier<WharfException> reason) {
         absentValues.put(key, reason);
         pendingReads.put(

@@ -39,6 +39,7 @@ final class Publisher implements AutoCloseable {
     private static final long RELEASE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int GENERATED_COLUMNS_MAJOR_VERSION = 18;
     private static final int SKIPPED_PUBLICATIONS_MAJOR_VERSION = 18;
+    private static final int TRANSACTION_TIMEOUT_MAJOR_VERSION = 17;
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
 
     /** {@code rowFilter} is a condition in the publisher's SQL. */
@@ -78,6 +79,9 @@ final class Publisher implements AutoCloseable {
             }
             // The driver sends the zone of this host, which overrides an option.
             runSql("SET TimeZone = 'UTC'");
+            if (connection.getMetaData().getDatabaseMajorVersion() >= TRANSACTION_TIMEOUT_MAJOR_VERSION) {
+                runSql("SET transaction_timeout = 0");
+            }
         } catch (SQLException | WharfException error) {
             close();
             throw error;
@@ -285,6 +289,13 @@ final class Publisher implements AutoCloseable {
         }
     }
 
+    /** Ends the sessions in which earlier workers of {@code entry} hold a snapshot for {@link SnapshotReader}. */
+    void releaseSnapshots(SubscriptionStore.Entry entry) throws SQLException {
+        runSql(
+                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = current_user",
+                formatSnapshotName(entry));
+    }
+
     /** Throws unless the slot exists, and has the changes from {@code appliedPosition} on. Any slot suffices for position 0. */
     Slot checkSlot(long appliedPosition) throws SQLException {
         Slot slot = runSql(
@@ -398,6 +409,14 @@ final class Publisher implements AutoCloseable {
     private static String formatApplicationName(SubscriptionStore.Entry entry) {
         return "wharf subscription %d %x"
                 .formatted(entry.id(), entry.definition().clusterId().hashCode());
+    }
+
+    /** Returns an application name. The slot's name distinguishes the subscriptions of a cluster's databases. */
+    static String formatSnapshotName(SubscriptionStore.Entry entry) {
+        return "%s %x"
+                .formatted(
+                        formatApplicationName(entry),
+                        entry.definition().getSlotName().hashCode());
     }
 
     static long parsePosition(String text) {

@@ -44,12 +44,14 @@ final class SnapshotReader implements AutoCloseable {
 
     private final PublisherCatalog catalog;
     private final PublisherCatalog snapshotSession;
+    private final SubscriptionStore.Entry entry;
     private @Nullable Snapshot snapshot;
     private volatile @Nullable Long fetchStartNanos;
 
-    SnapshotReader(Subscription subscription, PublisherCatalog catalog) {
+    SnapshotReader(SubscriptionStore.Entry entry, PublisherCatalog catalog) {
+        this.entry = entry;
         this.catalog = catalog;
-        this.snapshotSession = new PublisherCatalog(subscription);
+        this.snapshotSession = new PublisherCatalog(entry.definition());
     }
 
     /** Returns the snapshot of the last read. */
@@ -114,7 +116,8 @@ final class SnapshotReader implements AutoCloseable {
 
     private void beginSnapshot() {
         endSnapshot();
-        snapshotSession.runSql("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ");
+        snapshotSession.runSql("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ; SET LOCAL application_name = '%s'"
+                .formatted(Publisher.formatSnapshotName(entry)));
         List<String> row = snapshotSession
                 .runSql("SELECT pg_current_snapshot(), pg_is_in_recovery(); SAVEPOINT unlocked")
                 .getFirst();

@@ -211,6 +211,7 @@ final class SubscriptionCommands {
         for (int attemptCount = 1; ; attemptCount++) {
             try {
                 publisher.releaseSlot(entry);
+                publisher.releaseSnapshots(entry);
                 publisher.dropSlot();
                 return;
             } catch (SQLException error) {

@@ -69,7 +69,7 @@ final class SubscriptionRun implements AutoCloseable {
         this.store = new SubscriptionStore(session);
         this.publisherCatalog = new PublisherCatalog(entry.definition());
         this.mapping = new TableMapping(entry.definition().tables(), session, publisherCatalog);
-        this.fetchedValues = new FetchedValues(new SnapshotReader(entry.definition(), publisherCatalog));
+        this.fetchedValues = new FetchedValues(new SnapshotReader(entry, publisherCatalog));
         this.applier = new ChangeApplier(session, mapping, publisherCatalog, fetchedValues);
         this.isolationPosition = isolationPosition;
         this.progressListener = progressListener;
@@ -314,6 +314,7 @@ final class SubscriptionRun implements AutoCloseable {
             throw ChangeReader.createReversionError();
         }
         publisher.releaseSlot(entry);
+        publisher.releaseSnapshots(entry);
         slotPosition = publisher.checkSlot(appliedPosition).position();
         checkedPosition = identity.flushPosition();
         // A transaction that is still open may have a change from before a publication, which that publication lacks.
