@@ -16,5 +16,8 @@ The sequence now remains as a stored one on the same counter, and `setval` count
 **Failed attempt.** That sequence got a new counter above the reserved values. A model-run review showed that it repeated the ids of inserts between the DDL and its commit: 1,001 rows had 532 ids.
 A conflict with those inserts would not cover direct calls of `nextval`, so the attempt was undone. No release has it.
 
+A model-run tester of the fix found a new refusal: once the original's default is set again, the unused sequence of a former copy makes `setval` 0A000. Neither stored sequence is then known to be the original.
+No fix was tried; `SequenceKnownIssuesTest.setsASequenceThatOnlyAFormerCopyShares` is expected to fail.
+
 **Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; `SequenceTest.sequenceOfASharedCounterOutlastsItsDefault` and `sequenceThatIsSharedByAGrantIsDroppedWithItsDefault`.
 `QueryKnownIssuesTest.sequenceThatAGranteesCopySharesOutlastsItsDefault` is expected to fail.

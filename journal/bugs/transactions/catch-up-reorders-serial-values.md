@@ -12,6 +12,12 @@ row-by-row queries moved `nextval` above it.
 One that only updates rows, and stores no such value, stands. `PhysicalPlanner` moves `nextval` above the sort in every query, and
 `currval` and `lastval` move with it.
 
-**Cost.** A large ordered insert with a serial column gets 40001 after two slow runs if its source keeps changing.
+The first fix applied to every write. A model-run tester of it found that the usual deduplicating `MERGE` into a table with a serial column then never committed beside ingest.
+So only a plain `INSERT` with `ORDER BY` always runs again whole. Another write does so if it has up to 10,000 rows, until one run is slow. Otherwise its changed keys take later values, as rows of a large parallel insert can.
 
-**Test.** `SequenceRerunTest.catchUpKeepsSerialValuesInSourceOrder`, `orderedUpsertRecomputesOnlyAnUpdatedKey` and `nextvalInASelectListFollowsOrderBy`.
+**Cost.** A large plain `INSERT ... ORDER BY` with a serial column gets 40001 after two slow runs if it must catch up and its source keeps changing.
+
+**Still open.** The order of those larger writes, and that of `nextval` with `DISTINCT ON`, in a correlated scalar subquery, or in an ordered subquery under another `ORDER BY`.
+No fix was tried for the three query forms. `SequenceKnownIssuesTest` has two tests that are expected to fail.
+
+**Test.** `SequenceRerunTest.catchUpKeepsSerialValuesInSourceOrder`, `largeWriteRunsAgainWholeOnlyIfItIsASortedInsert`, `orderedUpsertRecomputesOnlyAnUpdatedKey` and `nextvalInASelectListFollowsOrderBy`.

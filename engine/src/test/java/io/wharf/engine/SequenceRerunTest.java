@@ -127,6 +127,26 @@ class SequenceRerunTest extends EngineTestBase {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            INSERT INTO ranking (player, score) SELECT * FROM scores ORDER BY score # true
+            INSERT INTO ranking (player, score) SELECT * FROM scores ORDER BY score ON CONFLICT (player) DO UPDATE SET score = 0 # false
+            INSERT INTO ranking (player, score) SELECT DISTINCT ON (player) * FROM scores ORDER BY player, score ON CONFLICT DO NOTHING # false
+            INSERT INTO ranking (player, score) SELECT scores.* FROM (VALUES (0), (1)) v (parity) JOIN scores ON score % 2 = parity # false
+            MERGE INTO ranking r USING (SELECT DISTINCT ON (player) * FROM scores ORDER BY player, score) s ON r.player = s.player WHEN NOT MATCHED THEN INSERT (player, score) VALUES (s.player, s.score) # false
+            """)
+    void largeWriteRunsAgainWholeOnlyIfItIsASortedInsert(String sql, boolean runsAgainWhole) {
+        local.execute("INSERT INTO scores SELECT id, 100 + id FROM generate_series(1, 12000) id");
+        local.execute("BEGIN;" + sql + ";" + ACCOUNT_UPSERT);
+        remote.execute("UPDATE scores SET score = 31 WHERE player = 'a';" + ACCOUNT_UPSERT);
+        local.execute("COMMIT");
+        // Another complete run replaces all values of the first.
+        assertThat(local.queryValue("SELECT count(DISTINCT position), min(position) > 12000 FROM ranking"))
+                .isEqualTo("12003|" + runsAgainWhole);
+        assertThat(local.queryValue("SELECT score FROM ranking WHERE player = 'a'"))
+                .isEqualTo("31");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"VALUES ('a', 30), ('b', 20), ('c', 10)", "SELECT * FROM scores ORDER BY score DESC"})
     void orderedUpsertRecomputesOnlyAnUpdatedKey(String sourceSql) {
         local.execute("INSERT INTO ranking (player, score) VALUES ('a', 0)");

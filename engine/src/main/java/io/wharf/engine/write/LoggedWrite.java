@@ -33,6 +33,7 @@ public final class LoggedWrite implements LoggedStatement {
     private static final Duration MAX_FAST_RUN_DURATION = Duration.ofMillis(40);
 
     private static final int MAX_SLOW_RERUN_COUNT = 2;
+    private static final int MAX_RENUMBERED_ROW_COUNT = 10_000;
 
     /** The workspaces around the last complete run. */
     private record Run(Workspace before, Workspace after) {}
@@ -201,6 +202,9 @@ public final class LoggedWrite implements LoggedStatement {
             Workspace previous = Objects.requireNonNullElse(lastRecomputed, run.after);
             after = statement.restoreKeptOrphans(write, run.before, previous, result.workspace());
             statement.checkRecomputation(write, previous, result);
+            if (storesOrderedValues(write, result) && keepsValueOrder(write)) {
+                throw new RerunRequiredException("takes sequence values in the order of its source");
+            }
             lastRecomputed = after;
         } catch (RerunRequiredException e) {
             return rerunStatement(
@@ -215,12 +219,24 @@ public final class LoggedWrite implements LoggedStatement {
             return rerunStatement(
                     before, () -> null, "failed for the changed keys with \"%s\"".formatted(e.getMessage()));
         }
-        if (SequenceCalls.numbersOrderedRows(write)) {
+        if (SequenceCalls.numbersOrderedRows(write) && !storesOrderedValues(write, result)) {
             // No row stores a value that the recomputation took, so lastval stays that of the last source row.
             restoreCurrentValues.run();
         }
         statement.adjustOutcome(write, result);
         return after;
+    }
+
+    private static boolean storesOrderedValues(Write write, KeyRecomputation.Result result) {
+        return result.changeCount() > 0
+                && SequenceCalls.numbersOrderedRows(write)
+                && (result.insertsRows() || SequenceCalls.affectsMatchedRows(write));
+    }
+
+    /** Only a sorted insert may fail for the order of its values. The ORDER BY of other bulk writes usually serves another purpose. */
+    private boolean keepsValueOrder(Write write) {
+        return SequenceCalls.isSortedInsert(write)
+                || (slowRerunCount == 0 && statement.getOutcome().rowCount() <= MAX_RENUMBERED_ROW_COUNT);
     }
 
     /** Returns the rows of another run of {@code write}, or null if its query must run. A point write then keeps its generated values. */

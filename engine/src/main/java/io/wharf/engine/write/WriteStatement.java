@@ -404,11 +404,6 @@ public final class WriteStatement {
                         .hasOnlyKeysOf(Objects.requireNonNull(getOutcome().returnedRows()))) {
             throw new RerunRequiredException("returns further rows in the order of its source");
         }
-        if (result.changeCount() > 0
-                && SequenceCalls.numbersOrderedRows(write)
-                && (result.insertsRows() || SequenceCalls.affectsMatchedRows(write))) {
-            throw new RerunRequiredException("takes sequence values in the order of its source");
-        }
         // Only a complete run removes the value of the discarded change from currval and lastval.
         if (findPointRowCount().orElse(0) == 1
                 && (result.changeCount() > 0 || result.rowCountDelta() != 0)

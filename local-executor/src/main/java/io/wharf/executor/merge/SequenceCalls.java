@@ -53,6 +53,13 @@ public final class SequenceCalls {
                 && Plans.containsNode(PlanInliner.inlineSubplans(write.changes()), SequenceCalls::numbersInOrder);
     }
 
+    /** Returns whether {@code write} is an INSERT without ON CONFLICT whose source has an ORDER BY. */
+    public static boolean isSortedInsert(Write write) {
+        return write.kind() == Write.Kind.INSERT
+                && write.repeatPolicy() == Write.RepeatPolicy.FAIL
+                && Plans.containsNode(write.changes(), Plan.Sort.class::isInstance);
+    }
+
     /** Returns whether the change of a row that the target already has may depend on a sequence value that {@code write} takes. */
     public static boolean affectsMatchedRows(Write write) {
         List<Symbol> addresses = new ArrayList<>();

@@ -1,0 +1,78 @@
+package io.wharf.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.cluster.harness.KnownIssue;
+import io.wharf.cluster.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses of sequences whose results differ from PostgreSQL's. */
+class SequenceKnownIssuesTest {
+    private static final String NODE_ID = "ingest-0";
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = TestCluster.start(directory, "ingest");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "rows whose value is out of order")
+    void nextvalFollowsTheOrderOfDistinctOn() throws SQLException {
+        cluster.executeSql(NODE_ID, """
+                CREATE SEQUENCE numbers;
+                CREATE TABLE numbered AS SELECT DISTINCT ON (-id) -id AS key, nextval('numbers') FROM generate_series(1, 3) id ORDER BY -id""");
+
+        assertThat(cluster.queryLong(NODE_ID, "SELECT count(*) FROM numbered WHERE nextval <> key + 4"))
+                .as("rows whose value is out of order")
+                .isZero();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "rows whose position is out of order")
+    void serialValuesOfALargeUpsertFollowItsOrderAfterACatchUp() throws SQLException {
+        cluster.executeSql(NODE_ID, """
+                CREATE TABLE scores (player int PRIMARY KEY, score int); INSERT INTO scores SELECT id, id FROM generate_series(1, 12000) id;
+                CREATE TABLE ranking (position serial, player int PRIMARY KEY, score int); CREATE TABLE runs (id int PRIMARY KEY, total int)""");
+        String countSql = "INSERT INTO runs VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET total = runs.total + 1";
+        try (Connection job = cluster.openConnection(NODE_ID)) {
+            TestCluster.executeSql(job, "BEGIN");
+            TestCluster.executeSql(
+                    job,
+                    "INSERT INTO ranking (player, score) SELECT * FROM scores ORDER BY score ON CONFLICT DO NOTHING");
+            TestCluster.executeSql(job, countSql);
+            cluster.executeSql(NODE_ID, "UPDATE scores SET score = 0 WHERE player = 1;" + countSql);
+            TestCluster.executeSql(job, "COMMIT");
+        }
+
+        assertThat(cluster.queryLong(
+                        NODE_ID,
+                        "SELECT count(*) FROM ranking a JOIN ranking b ON a.player = 1 AND b.position < a.position"))
+                .as("rows whose position is out of order")
+                .isZero();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "whose values a copy or the source of its table shares")
+    void setsASequenceThatOnlyAFormerCopyShares() throws SQLException {
+        cluster.executeSql(NODE_ID, """
+                CREATE TABLE orders (id serial); CREATE TABLE staged (LIKE orders INCLUDING ALL); ALTER TABLE staged ALTER id DROP DEFAULT;
+                ALTER TABLE orders ALTER id SET DEFAULT nextval('orders_id_seq')""");
+
+        assertThat(cluster.queryLong(NODE_ID, "SELECT setval('orders_id_seq', 100)"))
+                .isEqualTo(100);
+    }
+}
