@@ -38,6 +38,14 @@ and a `RANGE` offset. A model-run developer then compared lookups of extreme hid
 Hoisting was tried on it, and moves only the expressions above the aggregate. Running the unfenced plan after an error of the fenced one would identify the hidden group again.
 `QueryKnownIssuesTest.lookupInAFencedViewSkipsTheAggregatesOfOtherGroups` is expected to fail.
 
+A model-run tester of the third fix found three more queries that 6df2cec6 answers, and that now fail for a role with hidden rows. No fix has been tried, and the causes come from reading the code.
+
+- A lookup in a view over a `UNION ALL` view fails on another row if a branch has a fallible subquery column. `UnionDeferral.staysInBranches` keeps the subquery below the fence.
+  `QueryKnownIssuesTest.lookupInAViewOverUnionAllSkipsTheSubqueriesOfOtherRows` is expected to fail.
+- A join on a subquery column of an outer-joined inner view gives 21000 from a hidden row, whichever key is looked up. `ProjectionSplitter.isMovable` never hoists a subquery that is a join key.
+  `QueryKnownIssuesTest.joinOnASubqueryColumnOfANestedViewSkipsHiddenRows` is expected to fail.
+- A `LATERAL` lookup in a `security_barrier` view with a volatile condition, over a table with a policy, computes a fallible column for another visible row. It has no test, and its cause is unknown.
+
 **Limit.** The analysis assumes that a column of up to 2,000 nodes is deferred, although `ProjectionSplitter` applies that limit after inlining other columns. Exhaustion of memory or time is not classified.
 
 **Cost.** A fenced key lookup is a scan: 0.7 s instead of 1 ms on 2 million rows. It also fails where PostgreSQL's lookup skips the failing row. A function without a failure rule causes a fence even if it cannot fail.

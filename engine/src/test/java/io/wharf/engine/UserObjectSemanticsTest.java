@@ -32,8 +32,10 @@ class UserObjectSemanticsTest extends EngineTestBase {
         local.expectError(sql + " WHERE code IS NULL", "23502");
         local.expectError(sql + " WHERE code = ''", "23514");
         String creationSql = "CREATE TABLE copied AS SELECT code FROM parcels FOR VERSION AS OF " + version;
-        local.expectError(creationSql + " WHERE code IS NULL", "23502");
         local.expectError(creationSql + " WHERE code = ''", "23514");
+        local.execute(creationSql + " WHERE code IS NULL");
+        assertThat(local.queryValue("SELECT count(*) FROM copied WHERE code IS NULL"))
+                .isEqualTo("1");
     }
 
     @Test

@@ -281,6 +281,74 @@ class QueryKnownIssuesTest {
         }
     }
 
+    @Test
+    void createTableAsFromAPastVersionKeepsTheNullOfAnOuterJoin() throws SQLException {
+        cluster.executeSql("ingest-0", """
+                CREATE DOMAIN zone_code AS int NOT NULL; CREATE TABLE zones (id int, code zone_code);
+                CREATE TABLE depots (id int); INSERT INTO zones VALUES (1, 1); INSERT INTO depots VALUES (1), (2)""");
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE depot_zones AS SELECT id, code
+                FROM depots FOR SYSTEM_TIME AS OF '%s' LEFT JOIN zones USING (id)""".formatted(queryValue("SELECT clock_timestamp()::text")));
+        assertThat(queryValue("SELECT id FROM depot_zones WHERE code IS NULL")).isEqualTo("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE id = 1", "ORDER BY id LIMIT 1", "JOIN (VALUES (1)) keys(id) USING (id)"})
+    void subqueryColumnStaysInTheScopeOfItsCommonTable(String clause) throws SQLException {
+        assertThat(queryValue("""
+                SELECT share FROM (
+                    WITH totals AS MATERIALIZED (SELECT n / 3 AS k, count(*) AS total FROM generate_series(1, 3) n GROUP BY 1)
+                    SELECT id, (SELECT 100 / total FROM totals WHERE k = id / 3) AS share FROM generate_series(1, 3) id) shares
+                """ + clause)).isEqualTo("50");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "division by zero")
+    void lookupInAViewOverUnionAllSkipsTheSubqueriesOfOtherRows() throws SQLException {
+        cluster.executeSql("ingest-0", "CREATE ROLE sale_reader");
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE sales (id int PRIMARY KEY, active bool, quantity int);
+                INSERT INTO sales VALUES (1, true, 2), (2, true, 0), (3, false, 2);
+                CREATE TABLE rebates (id int PRIMARY KEY, amount int); INSERT INTO rebates VALUES (1, 10), (2, 10), (3, 10);
+                CREATE VIEW all_sales AS
+                    SELECT id, active, (SELECT amount / quantity FROM rebates WHERE rebates.id = sales.id) AS rebate FROM sales
+                    UNION ALL SELECT id + 100, active, 0 FROM sales;
+                CREATE VIEW active_sales AS SELECT * FROM all_sales WHERE active;
+                GRANT SELECT ON active_sales TO sale_reader""");
+        assertThat(queryValueAsRole("sale_reader", "SELECT rebate FROM active_sales WHERE id = 1"))
+                .isEqualTo("5");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "more than one row returned")
+    void joinOnASubqueryColumnOfANestedViewSkipsHiddenRows() throws SQLException {
+        cluster.executeSql("ingest-0", "CREATE ROLE route_reader");
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE hubs (id int PRIMARY KEY, region int); INSERT INTO hubs VALUES (1, 1), (2, 2);
+                CREATE TABLE routes (id int PRIMARY KEY, active bool, hub_id int);
+                INSERT INTO routes VALUES (1, true, 1), (2, false, 99);
+                CREATE VIEW route_regions AS
+                    SELECT id, active, (SELECT region FROM hubs WHERE hubs.id = hub_id OR hub_id = 99) AS route_region FROM routes;
+                CREATE VIEW active_routes AS
+                    SELECT hubs.id, route_region FROM hubs LEFT JOIN route_regions USING (id) WHERE active IS NOT FALSE;
+                GRANT SELECT ON active_routes, hubs TO route_reader""");
+        assertThat(queryValueAsRole(
+                        "route_reader",
+                        "SELECT region FROM active_routes r JOIN hubs ON hubs.id = route_region WHERE r.id = 1"))
+                .isEqualTo("1");
+    }
+
+    private static String queryValueAsRole(String role, String sql) throws SQLException {
+        try (Connection connection = cluster.openConnection("ingest-0");
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET ROLE " + role);
+            try (ResultSet rows = statement.executeQuery(sql)) {
+                assertThat(rows.next()).isTrue();
+                return rows.getString(1);
+            }
+        }
+    }
+
     private static String queryValue(String sql) throws SQLException {
         return queryValue(sql, Duration.ofMinutes(2));
     }

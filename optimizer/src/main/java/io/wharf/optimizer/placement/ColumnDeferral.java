@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,12 +114,26 @@ final class ColumnDeferral {
                 List<Plan.CommonTable> tables =
                         with.tables().stream().map(this::rewriteTable).toList();
                 DeferredRows input = rewriteNode(with.input(), required, isRepeated);
+                input = input.computeColumns(listCommonTableReaders(input, with), usage);
                 yield new DeferredRows(new Plan.With(tables, input.rows()), input.definitions());
             }
             case Plan.CommonTableScan scan when tablesById.containsKey(scan.id()) -> rewriteScan(scan);
             default -> new DeferredRows(Plans.mapInputs(plan, this::rewriteQuery));
         };
         return result.computeColumns(required, usage);
+    }
+
+    /** Returns the deferred columns of {@code input} that scan a common table of {@code with}, and so must stay in its scope. */
+    private static List<Symbol> listCommonTableReaders(DeferredRows input, Plan.With with) {
+        Predicate<Plan> isScan = node -> node instanceof Plan.CommonTableScan scan
+                && with.tables().stream().anyMatch(table -> table.id() == scan.id());
+        return input.definitions().entrySet().stream()
+                .filter(definition -> Expressions.anyMatch(definition.getValue(), node -> {
+                    Plan subquery = Expressions.getSubquery(node);
+                    return subquery != null && Plans.containsNode(subquery, isScan);
+                }))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private DeferredRows rewriteProject(Plan.Project project, Set<Symbol> required, boolean isRepeated) {

@@ -301,16 +301,14 @@ final class CreateBinder {
                 table,
                 create.relation().ifNotExists());
         boolean inserts = create.withData() && !change.changes().isEmpty();
-        // A value of a past version may precede the constraints of its domain.
+        // A value of a past version may precede the constraints of its domain. A NULL may come from an outer join.
         boolean hasDomainValues = context.getPastTables().listTables().isEmpty();
+        WriteTarget target = new WriteTarget(context, table, null).skipDomainChecks(_ -> hasDomainValues);
+        target.setDomainTests((_, value) -> new Expression.Not(new Expression.IsNull(context.repeatExpression(value))));
         return new Command.CreateTableAs(
                 change,
                 inserts
-                        ? InsertBinder.createInsert(
-                                context,
-                                new WriteTarget(context, table, null).skipDomainChecks(_ -> hasDomainValues),
-                                List.of(),
-                                BoundQuery.of(plan, query.names()))
+                        ? InsertBinder.createInsert(context, target, List.of(), BoundQuery.of(plan, query.names()))
                         : null);
     }
 
