@@ -169,3 +169,27 @@ The same commands, alternating three times between 13aa3cd3 and 38d18950, which 
 At 1x, the second sync does not show on this disk, whose syncs are fast. The first MERGE is again slower in each pair, by half at the median; the cause was not investigated.
 
 At 10x, the host delayed the runs of 13aa3cd3 far more, so they show no gain, only that the new commit holds that load. Its quietest run had an ingest p99 of 32 ms, where 24bdc51f had 20 ms on another machine, so a cost there is possible.
+
+## The fixes after 6df2cec6
+
+The same commands, alternating three times between 13aa3cd3 and a build with all fixes up to that of [serial values in a catch-up](bugs/transactions/catch-up-reorders-serial-values.md).
+Later fixes of foreign keys, subscriptions, views and the benchmark's checker were not timed. No run had a wrong answer or a failed request.
+
+| At 1x | 13aa3cd3 | With the fixes |
+|---|---|---|
+| CPU wait at both rates, s | 17, 2, 3 | 3, 6, 1 |
+| Ingest p50 after the MERGE, ms | 5.9, 4.5, 5.3 | 5.1, 4.3, 4.5 |
+| Ingest p99 during the MERGE, ms | 27, 13, 22 | 12, 21, 17 |
+| Dashboard p99 during the MERGE, ms | 4.0, 2.4, 4.0 | 2.4, 2.1, 2.3 |
+| Other databases' p99 during the MERGE, ms | 27, 29, 13 | 9.5, 11, 27 |
+| MERGE, s | 0.85, 1.50, 0.76 | 0.67, 1.66, 1.05 |
+| Closed loop, 1,000 queries/s | 42, 46, 44 | 45, 48, 46 |
+
+| At 10x | 13aa3cd3 | With the fixes |
+|---|---|---|
+| Ingest p50 after the MERGE, ms | 7.2, 5.5, 5.0 | 6.2, 6.4, 5.2 |
+| Ingest p99 from the start of the MERGE, ms | 32, 20, 20 | 27, 24, 21 |
+| Dashboard p99 from the start of the MERGE, ms | 46, 47, 9.0 | 6.9, 20, 6.3 |
+| MERGE, s | 1.56, 0.86, 0.98 | 1.02, 1.07, 0.70 |
+
+All ranges of the writes overlap. The first MERGE varies by a factor of two in both builds, so this series does not confirm that it has become slower.
