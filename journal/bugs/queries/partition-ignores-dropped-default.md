@@ -6,8 +6,8 @@
 
 **Cause.** Both belong to the partitioned table. They were skipped for `pg_restore --clean`.
 
-**Fix.** Dropping the key is 42P16, as in PostgreSQL, and dropping the default 0A000, like any default of a partition's own. Only the forms of `pg_restore`, with `ONLY`, are skipped with a notice.
+**Fix.** Dropping the key is 42P16, as in PostgreSQL, and dropping the default 0A000, like any default of a partition's own. Only the forms of `pg_restore` are skipped with a notice: a key with `ONLY`, and a `nextval` default. The first fix required `ONLY` for the default too, and a model-run tester found that `pg_restore --clean` then failed for a partition that owns a sequence.
 
-**Cost.** None.
+**Cost.** A partition keeps a `nextval` default after `DROP DEFAULT`.
 
-**Test.** `StoredDefinitionTest.partitionCannotDropTheDefaultOrKeyOfItsTable`.
+**Test.** `StoredDefinitionTest.partitionCannotDropTheDefaultOrKeyOfItsTable`; `DumpTest.cleanRestoreReplacesAPartitionThatOwnsASequence`.

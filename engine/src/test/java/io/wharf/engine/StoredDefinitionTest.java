@@ -54,6 +54,25 @@ class StoredDefinitionTest extends EngineTestBase {
     }
 
     @Test
+    void pastVirtualValuesAreRestoredAfterAddValue() {
+        local.execute("""
+                CREATE TYPE priority AS ENUM ('low', 'high');
+                CREATE FUNCTION is_low(text) RETURNS boolean IMMUTABLE RETURN $1::priority = 'low';
+                CREATE FUNCTION is_urgent(priority) RETURNS boolean IMMUTABLE RETURN $1 > 'low';
+                CREATE TABLE tickets (label text, severity priority, low boolean GENERATED ALWAYS AS (is_low(label)) VIRTUAL,
+                    urgent boolean GENERATED ALWAYS AS (is_urgent(severity)) VIRTUAL);
+                INSERT INTO tickets VALUES ('low', 'high')""");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("ALTER TYPE priority ADD VALUE 'critical'");
+        local.execute("DELETE FROM tickets");
+        local.execute("RESTORE TABLE tickets TO VERSION AS OF " + version);
+        local.execute("CREATE TABLE copies CLONE tickets FOR VERSION AS OF " + version);
+        assertThat(local.query(
+                        "SELECT label FROM (TABLE tickets UNION ALL TABLE copies) AS all_rows WHERE low AND urgent"))
+                .containsExactly("low", "low");
+    }
+
+    @Test
     void regtypeLiteralKeepsItsType() {
         local.execute("""
                 CREATE TYPE mood AS ENUM ('a'); CREATE SCHEMA other; CREATE TYPE other.mood AS ENUM ('a', 'b');
@@ -95,9 +114,11 @@ class StoredDefinitionTest extends EngineTestBase {
                 CREATE TABLE first_visits PARTITION OF visits FOR VALUES IN (1)""");
         local.expectError("ALTER TABLE first_visits ALTER code DROP DEFAULT", "0A000");
         local.expectError("ALTER TABLE ONLY first_visits ALTER code DROP DEFAULT", "0A000");
-        local.expectError("ALTER TABLE first_visits ALTER id DROP DEFAULT", "0A000");
         local.expectError("ALTER TABLE first_visits DROP CONSTRAINT first_visits_pkey", "42P16");
         local.execute("ALTER TABLE first_visits ALTER note DROP DEFAULT");
         local.execute("ALTER TABLE ONLY first_visits ALTER id DROP DEFAULT");
+        local.execute("ALTER TABLE IF EXISTS first_visits ALTER COLUMN id DROP DEFAULT");
+        assertThat(local.queryValue("INSERT INTO visits DEFAULT VALUES RETURNING id"))
+                .isEqualTo("1");
     }
 }

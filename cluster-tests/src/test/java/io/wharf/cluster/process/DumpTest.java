@@ -10,6 +10,7 @@ import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -345,6 +346,42 @@ class DumpTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "lost correlation")
+    void viewKeepsItsCorrelationAfterSetSchema() {
+        assertRestoredAnswer("""
+                CREATE SCHEMA moved; CREATE SCHEMA sibling;
+                CREATE TABLE prices AS SELECT 3 AS net; CREATE TABLE sibling.prices AS SELECT 5 AS net;
+                CREATE VIEW higher AS SELECT prices.net,
+                    (SELECT max(sibling.prices.net) FROM sibling.prices WHERE sibling.prices.net > public.prices.net) AS maximum FROM prices;
+                ALTER TABLE prices SET SCHEMA moved""", "SELECT coalesce(maximum::text, 'lost correlation') FROM higher", "5");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "virtual column and direct call.*\"1\\|11")
+    void virtualColumnFollowsAConcurrentlyReplacedFunction() throws SQLException {
+        Target target = wharfSource.createDatabase();
+        target.runClient(
+                "psql",
+                "-Xc",
+                "CREATE FUNCTION add_offset(int) RETURNS int IMMUTABLE RETURN $1; CREATE TABLE items AS SELECT 1 AS id");
+        Map<String, String> environment = target.environment();
+        String url = "jdbc:postgresql://%s:%s/%s"
+                .formatted(environment.get("PGHOST"), environment.get("PGPORT"), target.databaseName());
+        try (Connection connection =
+                DriverManager.getConnection(url, environment.get("PGUSER"), environment.get("PGPASSWORD"))) {
+            connection.setAutoCommit(false);
+            TestCluster.executeSql(
+                    connection, "CREATE OR REPLACE FUNCTION add_offset(int) RETURNS int IMMUTABLE RETURN $1 + 10");
+            target.runClient(
+                    "psql", "-Xc", "ALTER TABLE items ADD total int GENERATED ALWAYS AS (add_offset(id)) VIRTUAL");
+            connection.commit();
+        }
+        assertThat(target.runClient("psql", "-XAtc", "SELECT total, add_offset(id) FROM items"))
+                .as("virtual column and direct call")
+                .isEqualTo("11|11\n");
+    }
+
+    @Test
     void grantedViewThatRemovesRowsRemainsASecurityBarrier() {
         assertRestoredAnswer("""
                 CREATE TABLE notes AS VALUES (1, '7'), (2, 'secret');
@@ -433,7 +470,7 @@ class DumpTest {
 
         assertThat(wharf.runClient("psql", "-XAtqc", """
                 INSERT INTO orders (x) VALUES (2); INSERT INTO returns (x) VALUES (3); INSERT INTO archive (x) VALUES (4);
-                SELECT count(*) FROM (TABLE orders UNION ALL TABLE returns UNION ALL TABLE archive) AS all_rows WHERE id > 1""")).isEqualTo("3\n");
+                SELECT count(*) FILTER (WHERE id > 1), count(*) FROM (TABLE orders UNION ALL TABLE returns UNION ALL TABLE archive) AS all_rows""")).isEqualTo("3|4\n");
     }
 
     @ParameterizedTest
@@ -455,6 +492,27 @@ class DumpTest {
                     SELECT count(*) FROM (SELECT '%1$s', * FROM %1$s UNION SELECT '%2$s', * FROM %2$s) AS all_rows WHERE x = 1 AND id > 2""".formatted(firstName, secondName)))
                     .isEqualTo("2\n");
         }
+    }
+
+    @Test
+    void cleanRestoreReplacesAPartitionThatOwnsASequence() {
+        Target source = postgresSource.createDatabase();
+        source.runClient("psql", "-Xc", """
+                CREATE TABLE old_visits (id serial); INSERT INTO old_visits DEFAULT VALUES;
+                CREATE TABLE visits (LIKE old_visits INCLUDING DEFAULTS) PARTITION BY RANGE (id);
+                ALTER TABLE visits ATTACH PARTITION old_visits FOR VALUES FROM (1) TO (100)""");
+        String file = directory.resolve(source.databaseName + ".clean").toString();
+        source.runClient("pg_dump", "--format=custom", "--file=" + file);
+        Target copy = wharfSource.createDatabase();
+        copy.runClient("pg_restore", file);
+
+        copy.runClient("pg_restore", "--clean", "--if-exists", "--single-transaction", file);
+
+        assertThat(copy.runClient(
+                        "psql",
+                        "-XAtqc",
+                        "INSERT INTO visits DEFAULT VALUES; SELECT count(DISTINCT id), count(*) FROM visits"))
+                .isEqualTo("2|2\n");
     }
 
     @Test

@@ -87,7 +87,7 @@ final class AlterBinder {
         return rewrite == null ? change : new Command.RewriteTable(change, rewrite);
     }
 
-    /** A partition cannot drop a key or default of its table. {@code pg_restore --clean} tries that with ONLY, before it drops those of the table. */
+    /** A partition cannot drop a key or default of its table. {@code pg_restore --clean} tries that, with ONLY for a key, before it drops those of the table. */
     private void checkInheritedDrop(TableDefinition partition, SchemaSyntax.Alteration alteration, boolean hasOnly) {
         TableDefinition parent = catalog.getStorageTable(partition);
         if (alteration instanceof SchemaSyntax.DropConstraint drop
@@ -101,7 +101,7 @@ final class AlterBinder {
             ColumnDefinition column = new TableBuilder(context, parent).getColumn(set.columnName());
             if (column.defaultSql() == null && parent.findIdentity(column).isEmpty()) {
                 return;
-            } else if (!hasOnly || PartitionChanges.hasDefaultWithoutSequence(column)) {
+            } else if (PartitionChanges.hasDefaultWithoutSequence(column)) {
                 throw WharfException.createUnsupported("dropping the default of a partition")
                         .withHint("Alter the partitioned table.");
             }

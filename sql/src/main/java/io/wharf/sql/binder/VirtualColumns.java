@@ -1,6 +1,7 @@
 package io.wharf.sql.binder;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -14,9 +15,12 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import java.time.ZoneOffset;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the stored values of VIRTUAL columns equal to their expressions when a function that they call is replaced. */
@@ -71,6 +75,10 @@ record VirtualColumns(BindContext context) {
                 .anyMatch(id -> catalog.findRelation(id).isEmpty())) {
             return;
         }
+        // ALTER TYPE and ALTER DOMAIN also change a bound expression.
+        if (hasSameFunctions(pastCatalog, catalog)) {
+            return;
+        }
         List<ColumnDefinition> columns = listChangedColumns(table, pastCatalog, null);
         if (!columns.isEmpty()) {
             throw new WharfException(
@@ -79,6 +87,26 @@ record VirtualColumns(BindContext context) {
                                     .formatted(commandName, columns.getFirst().name()))
                     .withHint("Copy the other columns with INSERT ... SELECT with AS OF.");
         }
+    }
+
+    /** Returns whether each function name of {@code pastCatalog} has the same overloads, with the same bodies, in {@code catalog}. */
+    private static boolean hasSameFunctions(SchemaCatalog pastCatalog, SchemaCatalog catalog) {
+        ListMultimap<String, FunctionDefinition> functions = FunctionDefinition.indexFunctions(catalog);
+        return FunctionDefinition.indexFunctions(pastCatalog).asMap().entrySet().stream()
+                .allMatch(entry -> collectComparisonKeys(entry.getValue())
+                        .equals(collectComparisonKeys(functions.get(entry.getKey()))));
+    }
+
+    private static Set<List<?>> collectComparisonKeys(Collection<FunctionDefinition> functions) {
+        return functions.stream()
+                .<List<?>>map(function -> List.of(
+                        function.id(),
+                        function.schemaName(),
+                        function.bodySql(),
+                        function.attributes(),
+                        function.searchPath(),
+                        function.findFixedNames()))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the virtual columns whose expressions differ between {@code oldCatalog} and the current catalog with {@code replacement}. */
