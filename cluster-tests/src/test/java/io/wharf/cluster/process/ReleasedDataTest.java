@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,12 +35,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedDataTest {
     private static final Path FIXTURE_DIRECTORY =
             Path.of("src/test/resources/releases").toAbsolutePath();
-    private static final String RELEASE_WITH_LATEST_FORMAT = "6df2cec6";
+    private static final Set<String> RELEASES_WITH_LATEST_FORMAT = Set.of("6df2cec6", "b697452f");
     private static final String NODE_ID = "ingest-0";
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"72a5b8e", "9e5e6f6", "9d61dbd5", "e493ee98", "2d38bc9f", "13aa3cd3", "e86d9ad0", "6df2cec6"})
+            strings = {
+                "72a5b8e",
+                "9e5e6f6",
+                "9d61dbd5",
+                "e493ee98",
+                "2d38bc9f",
+                "13aa3cd3",
+                "e86d9ad0",
+                "6df2cec6",
+                "b697452f"
+            })
     void readsWritesAndRestartsReleasedData(String commitId, @TempDir Path directory) throws Exception {
         unpackFixture(commitId, Files.createDirectory(directory.resolve("cluster")));
         try (TestCluster cluster = TestCluster.start(directory, "ingest", "maintenance")) {
@@ -62,7 +73,7 @@ class ReleasedDataTest {
                                     NODE_ID, "SELECT sum(unflushed_rows) FROM wharf_table_storage WHERE live_rows > 50")
                             == 0);
             awaitAccessMigration(cluster);
-            if (!commitId.equals(RELEASE_WITH_LATEST_FORMAT)) {
+            if (!RELEASES_WITH_LATEST_FORMAT.contains(commitId)) {
                 finalizeUpgrade(cluster);
             }
             cluster.stopCluster();
