@@ -10,8 +10,23 @@
 
 **Cost.** Other roles that insert into the clone need `USAGE` on the new sequence.
 
-**Still open.** A clone follows each other reset of a sequence that it shares: a `setval` before a past clone, even of a serial column; a restart of a sequence that the source does not own; and a restart of a stored sequence after the clone was made. After `LIKE`, PostgreSQL's copy follows a restart too.
+**Failed attempt.** A clone also followed a `setval` after its version, even of a serial column, and a restart of a sequence that the source does not own. So a past clone advanced the shared sequence beyond its rows, as `RESTORE TABLE` does.
+Its ids were distinct, but the source's next id was 106 instead of 1, even after a rollback. A clone must not undo its source's reset.
 
-**Failed attempt.** A past clone advanced the shared sequence beyond its rows, as `RESTORE TABLE` does. Its ids were distinct, but the source's next id was 106 instead of 1, even after a rollback. A clone must not undo its source's reset.
+**Second fix.** If the sequence has ever been set, or has been restarted since the version, `PastCloneGenerators` compares it with the cloned values. If it is behind them, the clone gets its own generator, and the source's stays where it is.
+If it has passed them, they still share it. A node may then hold a block of earlier values, so all nodes discard their blocks, provided that the role may use the sequence.
 
-**Test.** `RestoreCompletenessTest.pastCloneContinuesAnOwnedSequenceThatHasBeenRestarted`. `DumpTest.cloneOfARestoredTableContinuesAfterAResetOfItsSource` is expected to fail.
+**Cost of the second fix.** A past clone reads each counter, and scans the id column of a sequence that has been set. A counter does not record when that happened. So an explicit id above such a sequence also separates the clone,
+and the discarded blocks leave a gap in the source's ids. Discarding waits like `setval`, and is 57P03 if a node neither responds nor is evicted.
+
+**Still open.** A clone follows a later reset of a sequence that its default names, as PostgreSQL's copy does after `LIKE`. The default is then the same as one that a user wrote, and for that one the reset must apply.
+Only the `CLONE` statement can tell them apart, and each of its choices breaks something that works:
+
+| The clone's default names | Result |
+|---|---|
+| A sequence with a new counter | Both tables generate the same values |
+| Its own sequence on the source's counter, as a serial copy has after `SET DEFAULT` | `setval` on the source becomes 0A000, and a dump [separates them](../tools/dump-separates-serial-copies.md) |
+| The source's sequence, with a stored mark that makes a restart separate them | A new stored format. It would not cover `setval`, which changes no definition |
+
+**Test.** `RestoreCompletenessTest.pastCloneContinuesAnOwnedSequenceThatHasBeenRestarted`, `pastCloneSkipsItsValuesAfterAReset` and `pastCloneSkipsTheBlocksThatNodesReservedAfterAReset`;
+`DumpTest.pastCloneOfARestoredTableContinuesAfterASetvalOfItsSource`. `DumpTest.cloneOfARestoredTableContinuesAfterAResetOfItsSource` is expected to fail.

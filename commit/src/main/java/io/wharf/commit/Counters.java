@@ -132,12 +132,17 @@ public final class Counters {
      * since the last reset all follow {@code value}.
      */
     void advanceBeyond(Generator generator, long value) {
-        Generator.State origin =
-                selectOrigin(generator, readReservedRange(generator.counterId()).reset()).state;
-        if (!generator.skipValues(origin, value).equals(origin)) {
+        if (!startsAfter(generator, value)) {
             resetState(
                     generator.counterId(), reserved -> generator.skipValues(computeState(generator, reserved), value));
         }
+    }
+
+    /** Returns whether all values of {@code generator} since its last reset follow {@code value}. */
+    boolean startsAfter(Generator generator, long value) {
+        Generator.State origin =
+                selectOrigin(generator, readReservedRange(generator.counterId()).reset()).state;
+        return generator.skipValues(origin, value).equals(origin);
     }
 
     private void resetState(long counterId, Function<StoredBound, Generator.State> selectState) {

@@ -82,8 +82,19 @@ public final class Generators {
 
     /** Returns once no node that is up yields {@code value} or an earlier one. It never moves {@code generator} back, so each failure is 57P03. */
     public void advanceBeyond(Generator generator, long value) {
+        runAdvance(generator, () -> counters.advanceBeyond(generator, value));
+    }
+
+    /** As {@link #advanceBeyond}, for a {@code value} that the state of {@code generator} has already reached. It stores nothing. */
+    public void discardBlocksUpTo(Generator generator, long value) {
+        if (!counters.startsAfter(generator, value)) {
+            runAdvance(generator, () -> {});
+        }
+    }
+
+    private void runAdvance(Generator generator, Runnable advance) {
         try {
-            runReset(generator, () -> counters.advanceBeyond(generator, value));
+            runReset(generator, advance);
         } catch (WharfException | StoreUnavailableException e) {
             throw new WharfException(
                     SqlState.CANNOT_CONNECT_NOW,

@@ -26,7 +26,11 @@ public record SequenceDefinition(
 
     /** See {@link Identity} for {@code counterId}, {@code start} and {@code restart}. */
     public record Options(
-            SqlType type, long counterId, long start, long restart, long increment, long minValue, long maxValue) {}
+            SqlType type, long counterId, long start, long restart, long increment, long minValue, long maxValue) {
+        public Options withCounter(long newCounterId, long newRestart) {
+            return new Options(type, newCounterId, start, newRestart, increment, minValue, maxValue);
+        }
+    }
 
     public record OwningColumn(long tableId, int columnId) {}
 

@@ -209,6 +209,72 @@ class RestoreCompletenessTest extends AccessTestBase {
         assertThat(local.queryValue("SELECT abs(nextval('ids')) < 100000")).isEqualTo("true");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', quoteCharacter = '"', textBlock = """
+            CREATE TABLE parcels (id serial)
+            CREATE TABLE parcels (id int GENERATED ALWAYS AS IDENTITY)
+            CREATE SEQUENCE parcels_id_seq; CREATE TABLE parcels (id int DEFAULT nextval('parcels_id_seq'))
+            CREATE TABLE parcels (id serial); ALTER TABLE parcels ALTER id SET DEFAULT nextval('parcels_id_seq')
+            CREATE SEQUENCE parcels_id_seq INCREMENT -3; CREATE TABLE parcels (id int DEFAULT nextval('parcels_id_seq'))
+            CREATE SEQUENCE parcels_id_seq; CREATE DOMAIN code AS int DEFAULT nextval('parcels_id_seq'); CREATE TABLE parcels (id code)
+            """)
+    void pastCloneSkipsItsValuesAfterAReset(String createSql) {
+        String insertSql = "INSERT INTO %s SELECT FROM generate_series(1, %d)";
+        local.execute(createSql + "; GRANT SELECT ON parcels TO PUBLIC; GRANT USAGE ON parcels_id_seq TO PUBLIC");
+        local.execute(insertSql.formatted("parcels", 100));
+        String firstId = local.queryValue("SELECT id FROM parcels ORDER BY abs(id) LIMIT 1");
+        String cloneSql = "CREATE %s copied CLONE parcels FOR VERSION AS OF " + readVersion();
+        String setvalSql = "SELECT setval('parcels_id_seq', %s, false)".formatted(firstId);
+        for (String resetSql : List.of(setvalSql, "ALTER SEQUENCE parcels_id_seq RESTART")) {
+            for (TestSession session : List.of(first, local)) {
+                local.execute("TRUNCATE parcels; " + resetSql);
+                session.execute(cloneSql.formatted(session.equals(first) ? "TEMP TABLE" : "TABLE"));
+                session.execute(insertSql.formatted("copied", 50));
+
+                assertThat(session.queryValue("SELECT count(DISTINCT id) FROM copied"))
+                        .as(resetSql)
+                        .isEqualTo("150");
+                assertThat(local.queryValue("INSERT INTO parcels DEFAULT VALUES RETURNING id"))
+                        .isEqualTo(firstId);
+                session.execute("DROP TABLE copied");
+            }
+        }
+    }
+
+    @Test
+    void pastCloneSkipsTheBlocksThatNodesReservedAfterAReset() {
+        local.execute(
+                "CREATE TABLE parcels (id serial PRIMARY KEY); INSERT INTO parcels SELECT FROM generate_series(1, 20)");
+        String version = readVersion();
+        local.execute("TRUNCATE parcels; SELECT setval('parcels_id_seq', 1, false)");
+        remote.execute("INSERT INTO parcels DEFAULT VALUES");
+        local.execute("CREATE TABLE copied CLONE parcels FOR VERSION AS OF " + version);
+
+        remote.execute("INSERT INTO copied DEFAULT VALUES; INSERT INTO parcels DEFAULT VALUES");
+        assertThat(remote.query("SELECT id FROM copied JOIN parcels USING (id)"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void pastCloneSharesASequenceThatWasSetBeforeItsVersion() {
+        local.execute("""
+                CREATE SEQUENCE ids; SELECT setval('ids', 10); CREATE TABLE parcels (id int DEFAULT nextval('ids'));
+                INSERT INTO parcels SELECT FROM generate_series(1, 20); INSERT INTO parcels VALUES (2147483647)""");
+        local.execute("CREATE TABLE copied CLONE parcels FOR VERSION AS OF " + readVersion());
+
+        assertThat(local.query("SELECT sequencename FROM pg_sequences")).containsExactly("ids");
+    }
+
+    @Test
+    void pastCloneOfAReaderLeavesNoGapInItsSource() {
+        local.execute("""
+                CREATE SEQUENCE ids; SELECT setval('ids', 10); CREATE TABLE parcels (id int DEFAULT nextval('ids'));
+                INSERT INTO parcels DEFAULT VALUES; GRANT SELECT ON parcels TO PUBLIC""");
+        first.execute("CREATE TEMP TABLE copied CLONE parcels FOR VERSION AS OF " + readVersion());
+
+        assertThat(local.queryValue("SELECT nextval('ids')")).isEqualTo("12");
+    }
+
     @Test
     void defaultNeverNamesADroppedSequence() {
         local.execute(

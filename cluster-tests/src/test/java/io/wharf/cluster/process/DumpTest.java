@@ -434,13 +434,31 @@ class DumpTest {
                 SELECT CASE WHEN orders.id = archive.id THEN 'repeated ids' ELSE 'distinct' END FROM orders, archive""", "distinct");
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '#', textBlock = """
-            TRUNCATE tickets; SELECT setval('tickets_id_seq', 1); CREATE TABLE old_tickets CLONE tickets FOR VERSION AS OF :version
-            CREATE TABLE old_tickets CLONE tickets; TRUNCATE tickets RESTART IDENTITY
-            """)
+    @Test
+    @KnownIssue(failurePattern = "repeated ids")
+    void likeCopyStillSharesTheValuesOfItsSource() {
+        assertRestoredAnswer(
+                "CREATE TABLE orders (id serial); CREATE TABLE archive (LIKE orders INCLUDING DEFAULTS)",
+                """
+                INSERT INTO orders DEFAULT VALUES; INSERT INTO archive DEFAULT VALUES;
+                SELECT CASE WHEN orders.id = archive.id THEN 'repeated ids' ELSE 'distinct' END FROM orders, archive""",
+                "distinct");
+    }
+
+    @Test
+    void pastCloneOfARestoredTableContinuesAfterASetvalOfItsSource() {
+        assertCloneOfARestoredTableContinues(
+                "TRUNCATE tickets; SELECT setval('tickets_id_seq', 1); CREATE TABLE old_tickets CLONE tickets FOR VERSION AS OF :version");
+    }
+
+    @Test
     @KnownIssue(failurePattern = "old_tickets_pkey")
-    void cloneOfARestoredTableContinuesAfterAResetOfItsSource(String cloneSql) {
+    void cloneOfARestoredTableContinuesAfterAResetOfItsSource() {
+        assertCloneOfARestoredTableContinues(
+                "CREATE TABLE old_tickets CLONE tickets; TRUNCATE tickets RESTART IDENTITY");
+    }
+
+    private void assertCloneOfARestoredTableContinues(String cloneSql) {
         Target source = wharfSource.createDatabase();
         source.runClient(
                 "psql",

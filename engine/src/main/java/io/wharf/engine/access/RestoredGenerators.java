@@ -69,8 +69,7 @@ public record RestoredGenerators(
     }
 
     /** A value at the limit of {@code generator} or {@code column} is a marker, and is ignored unless it follows the other values. */
-    private static OptionalLong findLastRestoredValue(
-            Generator generator, TableSnapshot table, ColumnDefinition column) {
+    static OptionalLong findLastRestoredValue(Generator generator, TableSnapshot table, ColumnDefinition column) {
         Range<Long> columnRange = getIntegerRange(column.type());
         long minValue = Math.max(generator.minValue(), columnRange.lowerEndpoint());
         long maxValue = Math.min(generator.maxValue(), columnRange.upperEndpoint());
@@ -109,7 +108,7 @@ public record RestoredGenerators(
     }
 
     /** Returns the sequence whose values the column {@code columnName} takes unchanged. */
-    private static Optional<SequenceDefinition> findSequence(SchemaCatalog catalog, long tableId, String columnName) {
+    static Optional<SequenceDefinition> findSequence(SchemaCatalog catalog, long tableId, String columnName) {
         if (!(catalog.findRelation(tableId).orElse(null) instanceof TableDefinition table)) {
             return Optional.empty();
         }

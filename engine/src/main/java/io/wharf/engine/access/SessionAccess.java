@@ -346,9 +346,13 @@ public final class SessionAccess {
         return error.getContext() == null ? redacted : redacted.withContext(error.getContext());
     }
 
-    /** Returns the DDL of {@code command} with its changes to access lists, or null if it has none. */
+    /** Returns the DDL of {@code command} with its changes to access lists, or null if it has none. {@code pastSource} is present for the clone of a past version. */
     public Command.@Nullable ChangeSchema planSchemaChange(
-            Command command, BindEnvironment environment, Transaction transaction, ClusterFormat format) {
+            Command command,
+            PastCloneGenerators.@Nullable Source pastSource,
+            BindEnvironment environment,
+            Transaction transaction,
+            ClusterFormat format) {
         if (command instanceof AccessEdit edit) {
             Principal user = getCurrentPrincipal();
             StatementChecker checker =
@@ -360,19 +364,34 @@ public final class SessionAccess {
         }
         Command.ChangeSchema ddl = CommandQueries.findSchemaChange(command);
         RestoredTables restored = new RestoredTables(environment.catalog(), snapshots.getDatabase(), principal);
-        return ddl == null
-                ? null
-                : new Command.ChangeSchema(
-                        ddl.commandTag(),
-                        SequenceChanges.completeChanges(restored.keepLaterCounters(ddl), environment.catalog(), format)
-                                .changes()
-                                .stream()
-                                .map(change -> separateGenerators(change, command, environment.catalog(), transaction))
-                                .flatMap(change -> new InitialAccessLists(this, principal, environment.catalog())
-                                        .addOwnership(change, ddl.commandTag()))
-                                .map(change -> restored.addRowSecurity(change, command))
-                                .toList(),
-                        ddl.notices());
+        if (ddl == null) {
+            return null;
+        }
+        List<SchemaChange> changes =
+                SequenceChanges.completeChanges(restored.keepLaterCounters(ddl), environment.catalog(), format)
+                        .changes()
+                        .stream()
+                        .map(change -> separateGenerators(change, command, environment.catalog(), transaction))
+                        .toList();
+        if (pastSource != null) {
+            CurrentObjects objects = readCurrentObjects(environment.catalog(), transaction, false);
+            changes = new PastCloneGenerators(
+                            snapshots.getDatabase().getGenerators(),
+                            environment.catalog(),
+                            pastSource,
+                            sequence -> SequenceUse.ADVANCE.getPrivileges().stream()
+                                    .anyMatch(privilege ->
+                                            principal.hasPrivilege(objects.getRelation(sequence), privilege)))
+                    .skipClonedValues(changes);
+        }
+        return new Command.ChangeSchema(
+                ddl.commandTag(),
+                changes.stream()
+                        .flatMap(change -> new InitialAccessLists(this, principal, environment.catalog())
+                                .addOwnership(change, ddl.commandTag()))
+                        .map(change -> restored.addRowSecurity(change, command))
+                        .toList(),
+                ddl.notices());
     }
 
     /** Returns whether the user owns {@code object}, which is the schema {@code schemaName} or a relation in it. */

@@ -205,14 +205,8 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
     SequenceDefinition forkSequence(SequenceDefinition sequence) {
         SequenceDefinition.Options options = sequence.options();
         return sequence.withOptions(
-                new SequenceDefinition.Options(
-                        options.type(),
-                        deriveCounterId(options.counterId(), sequence.id()),
-                        options.start(),
-                        readNextValue(sequence.createGenerator()),
-                        options.increment(),
-                        options.minValue(),
-                        options.maxValue()),
+                options.withCounter(
+                        deriveCounterId(options.counterId(), sequence.id()), readNextValue(sequence.createGenerator())),
                 sequence.owningColumn());
     }
 
@@ -244,7 +238,7 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
                 .withSource(0, false);
     }
 
-    private static long deriveCounterId(long counterId, long seed) {
+    static long deriveCounterId(long counterId, long seed) {
         return Hashing.murmur3_128()
                         .newHasher()
                         .putLong(seed)

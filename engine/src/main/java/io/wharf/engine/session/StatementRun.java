@@ -10,6 +10,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.engine.access.PastCloneGenerators;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.RestoredGenerators;
 import io.wharf.engine.access.SessionAccess;
@@ -343,6 +344,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
                 pathFilter,
                 environment -> Optional.ofNullable(access.planSchemaChange(
                         command,
+                        findPastCloneSource(command),
                         environment,
                         transaction,
                         session.services.commitService().getEnvironment().getClusterFormat())));
@@ -374,6 +376,19 @@ final class StatementRun implements StatementScope, SchemaHistory {
     @Override
     public WharfException redactError(WharfException error) {
         return context.redactError(error);
+    }
+
+    private PastCloneGenerators.@Nullable Source findPastCloneSource(Command command) {
+        if (!(command instanceof Command.CloneTable clone)
+                || clone.change().commandTag().equals(Command.CloneTable.RESTORE_TAG)) {
+            return null;
+        }
+        return pastTables.stream()
+                .filter(past -> past.scanId() == clone.sourceId())
+                .findFirst()
+                .map(past -> new PastCloneGenerators.Source(
+                        getPastState(past.version()), past.definition().id()))
+                .orElse(null);
     }
 
     @Override
