@@ -13,6 +13,38 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
 class ExpressionLimitsTest extends EngineTestBase {
+    /** A condition on {@code x} would have over 2^30 nodes if the definitions of all levels were inlined. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CASE WHEN x IS NULL THEN 0 WHEN x < 0 THEN id ELSE x END",
+                "coalesce(nullif(x, 77), id)",
+                "CASE WHEN x BETWEEN 0 AND 99 THEN x END"
+            })
+    void boundsInliningOfNestedColumns(String definition) {
+        local.execute("""
+                CREATE TABLE readings (id int PRIMARY KEY, x int);
+                INSERT INTO readings SELECT i, i FROM generate_series(0, 9) i""");
+        String source = "readings";
+        for (int depth = 0; depth < 30; depth++) {
+            source = "(SELECT id, %s AS x FROM %s) nested".formatted(definition, source);
+        }
+        local.execute("CREATE VIEW cleaned AS SELECT * FROM " + source);
+        for (String setting : List.of("on", "off")) {
+            local.execute("SET enable_local_executor = " + setting);
+            assertThat(local.queryValue("SELECT count(*) FROM cleaned WHERE x > 3"))
+                    .isEqualTo("6");
+            assertThat(local.queryValue("SELECT count(*) FROM cleaned WHERE x <> 0 AND 9 / id > 3"))
+                    .isEqualTo("2");
+            assertThat(local.query("""
+                    UPDATE readings SET x = cleaned.id FROM cleaned WHERE cleaned.x = readings.id AND cleaned.x > 8
+                    RETURNING readings.id""")).containsExactly("9");
+            assertThat(local.query("""
+                    INSERT INTO readings SELECT x, id FROM cleaned WHERE id = 5
+                    ON CONFLICT (id) DO UPDATE SET x = excluded.x RETURNING id""")).containsExactly("5");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {17, 40})
     void passesWideRowsToGeneralExecutor(int heapPercent) {

@@ -41,7 +41,7 @@ final class BarrierLowering {
     private final Set<Symbol> usedSymbols = new HashSet<>();
 
     private BarrierLowering(Plan root) {
-        exposure = new ExposedSymbols(root);
+        exposure = ExposedSymbols.createWithInliningBound(root);
         conditions = new GuardedConditions(exposure);
         allocator = SymbolAllocator.startAfter(root);
         Plans.forEachNode(root, node -> usedSymbols.addAll(Plans.getReferencedSymbols(node)));

@@ -348,14 +348,21 @@ final class Planner {
         computed.forEach(assignment -> definitions.put(assignment.symbol(), assignment.expression()));
         List<Expression> pushed = new ArrayList<>();
         List<Expression> retained = new ArrayList<>();
+        boolean hasOversizedGuard = false;
         for (Expression condition : conditions) {
             if (hasVolatile || hasCorrelatedSubquery(condition)) {
                 retained.add(condition);
                 continue;
             }
-            Expression inlined = Expressions.replaceColumns(condition, definitions);
+            Expression inlined = Expressions.tryInlineColumns(condition, definitions);
+            if (inlined == null) {
+                // The condition stays above the projection, and still guards the later ones that can fail.
+                retained.add(condition);
+                hasOversizedGuard = true;
+                continue;
+            }
             Set<Expression> constants = new LinkedHashSet<>();
-            if (evaluatesConditionsLast(project.input())
+            if ((!hasOversizedGuard && evaluatesConditionsLast(project.input()))
                     || ErrorCapture.isRelaxedCondition(inlined)
                     || (exposure.findExposedSymbols(inlined).isEmpty()
                             && Fallibility.isLeakproofGivenConstants(inlined, constants))) {

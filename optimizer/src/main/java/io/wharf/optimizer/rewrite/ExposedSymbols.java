@@ -15,13 +15,33 @@ import java.util.Set;
 
 /** Finds the symbols of one plan that an expression <em>exposes</em>: the occurrence or the message of an error can depend on their values. */
 public final class ExposedSymbols {
+    private static final long MAX_INLINED_REFERENCE_COUNT = 2000;
+
     /** The symbols whose definition can fail. Pushdown replaces a reference to a symbol by its definition. */
     private final Set<Symbol> fallibleSymbols = new HashSet<>();
 
     private final Map<Integer, List<Symbol>> commonTableOutputs = new HashMap<>();
 
+    /** The number of column references that replace one to each symbol, once a condition has passed all projections. */
+    private final Map<Symbol, Long> inlinedReferenceCounts = new HashMap<>();
+
+    private final boolean boundsInlining;
+
     public ExposedSymbols(Plan root) {
+        this(root, false);
+    }
+
+    private ExposedSymbols(Plan root, boolean boundsInlining) {
+        this.boundsInlining = boundsInlining;
         visitNode(root);
+    }
+
+    /**
+     * For an optimizer that inlines definitions of any size into conditions, which takes exponential space in nested projections. A
+     * definition that expands to over {@link #MAX_INLINED_REFERENCE_COUNT} column references also counts as fallible.
+     */
+    public static ExposedSymbols createWithInliningBound(Plan root) {
+        return new ExposedSymbols(root, true);
     }
 
     public boolean hasFallibleDefinition(Symbol symbol) {
@@ -86,6 +106,8 @@ public final class ExposedSymbols {
                 for (Plan.Assignment assignment : project.assignments()) {
                     if (!findExposedSymbols(assignment.expression()).isEmpty()) {
                         fallibleSymbols.add(assignment.symbol());
+                    } else if (boundsInlining) {
+                        recordReferenceCount(assignment.symbol(), countInlinedReferences(assignment.expression()));
                     }
                 }
             }
@@ -103,7 +125,27 @@ public final class ExposedSymbols {
         for (int index = 0; index < sources.size(); index++) {
             if (fallibleSymbols.contains(sources.get(index))) {
                 fallibleSymbols.add(outputs.get(index));
+            } else if (boundsInlining) {
+                recordReferenceCount(outputs.get(index), inlinedReferenceCounts.getOrDefault(sources.get(index), 1L));
             }
+        }
+    }
+
+    private long countInlinedReferences(Expression expression) {
+        long count = expression instanceof Expression.Column(Symbol symbol)
+                ? inlinedReferenceCounts.getOrDefault(symbol, 1L)
+                : 0;
+        for (Expression operand : Expressions.getOperands(expression)) {
+            count += countInlinedReferences(operand);
+        }
+        return count;
+    }
+
+    private void recordReferenceCount(Symbol symbol, long count) {
+        if (count > MAX_INLINED_REFERENCE_COUNT) {
+            fallibleSymbols.add(symbol);
+        } else if (count > 1) {
+            inlinedReferenceCounts.merge(symbol, count, Math::max);
         }
     }
 

@@ -4,9 +4,11 @@ import io.wharf.common.CancellationPoints;
 import io.wharf.data.SqlType;
 import io.wharf.sql.function.Volatility;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Expressions {
     public static final Expression TRUE = new Expression.Constant(SqlType.BOOLEAN, true);
     public static final Expression FALSE = new Expression.Constant(SqlType.BOOLEAN, false);
+
+    /** Bounds the nodes that {@link #tryInlineColumns} adds by repeating definitions. */
+    private static final long MAX_REPEATED_NODE_COUNT = 10_000;
 
     private Expressions() {}
 
@@ -125,6 +130,27 @@ public final class Expressions {
                 node -> node instanceof Expression.Column column
                         ? replacements.getOrDefault(column.symbol(), node)
                         : node);
+    }
+
+    /**
+     * As {@link #replaceColumns}, but returns null if the copies of {@code definitions} after the first of each would be too large.
+     * Without that bound, an expression grows exponentially in nested projections that each read a column twice.
+     */
+    public static @Nullable Expression tryInlineColumns(Expression expression, Map<Symbol, Expression> definitions) {
+        Map<Symbol, Long> referenceCounts = new HashMap<>();
+        Expression inlined = rewrite(expression, node -> {
+            if (node instanceof Expression.Column(Symbol symbol) && definitions.containsKey(symbol)) {
+                referenceCounts.merge(symbol, 1L, Long::sum);
+                return definitions.get(symbol);
+            }
+            return node;
+        });
+        long repeatedNodeCount = referenceCounts.entrySet().stream()
+                .filter(entry -> entry.getValue() > 1)
+                .mapToLong(entry -> (entry.getValue() - 1)
+                        * (countNodes(Objects.requireNonNull(definitions.get(entry.getKey()))) - 1))
+                .sum();
+        return repeatedNodeCount <= MAX_REPEATED_NODE_COUNT ? inlined : null;
     }
 
     /** Returns whether {@code predicate} holds for any node. It sees subquery nodes, but not their plans. */

@@ -246,12 +246,15 @@ public record KeyPath(Plan plan, List<Expression> keys, List<Expression> conjunc
     }
 
     private List<KeyPath> substituteKeys(Plan input, Map<Symbol, Expression> definitions) {
-        KeyPath path = new KeyPath(
-                input,
-                keys.stream()
-                        .map(key -> Expressions.replaceColumns(key, definitions))
-                        .toList(),
-                List.of());
+        List<Expression> inputKeys = new ArrayList<>();
+        for (Expression key : keys) {
+            Expression inlined = Expressions.tryInlineColumns(key, definitions);
+            if (inlined == null) {
+                return List.of();
+            }
+            inputKeys.add(inlined);
+        }
+        KeyPath path = new KeyPath(input, List.copyOf(inputKeys), List.of());
         return path.hasKeysOver(input.outputs()) ? List.of(path) : List.of();
     }
 

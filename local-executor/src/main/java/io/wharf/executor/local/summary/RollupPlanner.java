@@ -101,7 +101,11 @@ final class RollupPlanner {
         List<RollupPlan.Filter> filters = new ArrayList<>();
         for (Step step : splitter.getRetainedSteps()) {
             if (step instanceof Step.Filter(Expression condition)) {
-                filters.add(compileFilter(Expressions.replaceColumns(condition, definitions)));
+                Expression inlined = Expressions.tryInlineColumns(condition, definitions);
+                if (inlined == null) {
+                    return null;
+                }
+                filters.add(compileFilter(inlined));
                 continue;
             }
             for (Plan.Assignment assignment : ((Step.Project) step).assignments()) {
