@@ -15,5 +15,5 @@ finds the matching pairs with an inner join and a filter, and adds the unmatched
 
 **Cost.** Such a join stores both inputs, and runs three joins. Under `OR` or `CASE`, a volatile row is 0A000 if the subquery or the join is correlated, as in `WHERE`. A `FULL JOIN` answered that before, with the wrong number of calls.
 
-**Test.** `volatile_conditions.sql` in `DifferentialTest`. In `QueryKnownIssuesTest`: `evaluatesVolatileRowOperandOfFullJoinForEachPair`, `searchesLargeSubqueryForVolatileOperandOfFullJoin`,
+**Test.** `volatile_conditions.sql` in `DifferentialTest`. `QuadraticPlanTest.searchesLargeSubqueryForVolatileOperandOfFullJoin` checks the plan. In `QueryKnownIssuesTest`: `evaluatesVolatileRowOperandOfFullJoinForEachPair`,
 `comparesVolatileRowInDisjunctionOfLeftJoin` and `comparesVolatileRowWithUncorrelatedSubqueryInLeftJoin`.

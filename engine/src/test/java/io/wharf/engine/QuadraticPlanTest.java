@@ -170,6 +170,21 @@ class QuadraticPlanTest extends EngineTestBase {
                 .isEqualTo("149");
     }
 
+    /** Without a MARK join, each pair of rows is compared with each row of the subquery. */
+    @Test
+    void searchesLargeSubqueryForVolatileOperandOfFullJoin() {
+        local.execute("SET enable_local_executor = off");
+        String query = """
+                SELECT count(*) FROM generate_series(1, %1$d) a FULL JOIN generate_series(1, %1$d) b
+                ON a = b AND a + random(0, 0) IN (SELECT generate_series(1, %1$d))""";
+        assertThat(local.query("EXPLAIN ANALYZE " + query.formatted(3000)).stream()
+                        .map(String::strip)
+                        .filter(line -> line.contains("[Join Type:") || line.startsWith("Cross product")))
+                .anyMatch(join -> join.contains("[Join Type: MARK"))
+                .allMatch(join -> join.startsWith("Hash join") && join.contains("actual rows=3000 "));
+        assertThat(local.queryValue(query.formatted(300_000))).isEqualTo("300000");
+    }
+
     @Test
     void prefersRangeToAlternativeKeys() {
         local.execute("""

@@ -82,14 +82,6 @@ class QueryKnownIssuesTest {
                 ON a = b AND (a, random(0, 0)) NOT IN (SELECT n, 0 FROM (VALUES (1), (NULL)) v(n) WHERE n > 0)""")).isEqualTo("2");
     }
 
-    /** A comparison of each pair with each row of the subquery would take 90 billion steps. */
-    @Test
-    void searchesLargeSubqueryForVolatileOperandOfFullJoin() throws SQLException {
-        assertThat(queryValue("""
-                SELECT count(*) FROM generate_series(1, 300000) a FULL JOIN generate_series(1, 300000) b
-                ON a = b AND a + random(0, 0) IN (SELECT generate_series(1, 300000))""")).isEqualTo("300000");
-    }
-
     @Test
     void changesSettingAfterSort() throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
