@@ -40,6 +40,7 @@ public final class RecordingClient {
         Optional<StoredObject> object = store.getObject(key);
         int number = object.map(RecordingClient::decodeNumber).orElse(ABSENT);
         recordOperation(key, "read " + number, startTime, state -> state == number ? state : IMPOSSIBLE);
+        object.map(StoredObject::etag).ifPresent(getHistory(key)::addReturnedEtag);
         return object;
     }
 
@@ -109,12 +110,11 @@ public final class RecordingClient {
         ByteString content = ByteString.copyFrom(
                         ByteBuffer.allocate(Integer.BYTES).putInt(number).array())
                 .concat(BLOB_PADDING.substring(0, paddingBytes));
-        recordWrite(
-                key,
-                verb + " " + number,
-                condition,
-                number,
-                () -> call.apply(content).isPresent());
+        recordWrite(key, verb + " " + number, condition, number, () -> {
+            Optional<String> etag = call.apply(content);
+            etag.ifPresent(value -> getHistory(key).addReturnedEtag(value));
+            return etag.isPresent();
+        });
     }
 
     private void recordWrite(

@@ -27,6 +27,16 @@ public final class RegisterHistory {
     private record Configuration(BitSet appliedOperations, int state) {}
 
     private final List<Operation> operations = new ArrayList<>();
+    private final Set<String> returnedEtags = new HashSet<>();
+
+    synchronized void addReturnedEtag(String etag) {
+        returnedEtags.add(etag);
+    }
+
+    /** Returns whether a read or a successful write has returned {@code etag}. Each attempt of a write has its own. */
+    public synchronized boolean hasReturnedEtag(String etag) {
+        return returnedEtags.contains(etag);
+    }
 
     synchronized void addOperation(Operation operation) {
         operations.add(operation);

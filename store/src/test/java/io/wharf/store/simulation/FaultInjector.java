@@ -1,6 +1,5 @@
 package io.wharf.store.simulation;
 
-import com.google.protobuf.ByteString;
 import io.wharf.store.proto.MapNode.State;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.protocol.ShardLayout;
@@ -20,8 +19,8 @@ final class FaultInjector {
     private static final Pattern REFUSAL_PATTERN =
             Pattern.compile("holds acknowledged or unfinished writes, such as ([^,]+),");
 
-    /** The write that a node named when it refused to follow {@code --trust-disk}. {@code number} is its content. */
-    record DiscardedWrite(String key, int number) {}
+    /** The write that a node named when it refused to follow {@code --trust-disk}. */
+    record DiscardedWrite(String key, String etag) {}
 
     private final List<DiscardedWrite> discardedWrites = new ArrayList<>();
     private final EventLoop loop;
@@ -94,11 +93,7 @@ final class FaultInjector {
             SimulatedNode node = nodes.get(index);
             Matcher refusal = REFUSAL_PATTERN.matcher(node.isRunning() ? node.getRecoveryCause() : "");
             if (refusal.find()) {
-                ByteString content = node.readContentPrefix(refusal.group(1));
-                if (!content.isEmpty()) {
-                    discardedWrites.add(new DiscardedWrite(
-                            refusal.group(1), content.asReadOnlyByteBuffer().getInt()));
-                }
+                discardedWrites.add(new DiscardedWrite(refusal.group(1), node.getComparedEtag(refusal.group(1))));
                 node.crashNode();
                 node.acceptDataLoss();
                 node.startNode(new SimulatedProcess(loop, network, random, index), omitsLastWitness);

@@ -2,7 +2,6 @@ package io.wharf.store.simulation;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Ballot;
-import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.Reply;
@@ -10,7 +9,6 @@ import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.proto.Value;
-import io.wharf.store.protocol.BlobFormat;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Witnesses;
@@ -24,7 +22,10 @@ import io.wharf.store.replica.RequestRules;
 import io.wharf.store.replica.RowSalvage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -46,6 +47,7 @@ final class SimulatedNode {
     private final PlantedBug bug;
     private final List<SimulatedDisk> snapshots = new ArrayList<>();
     private final List<QueuedWrite> queuedWrites = new ArrayList<>();
+    private final Map<String, String> comparedEtags = new HashMap<>();
     private SimulatedDisk disk = new SimulatedDisk();
 
     private SimulatedProcess process;
@@ -234,16 +236,9 @@ final class SimulatedNode {
         return tasks.findRecoveryCause().orElse("");
     }
 
-    /** Returns the local content of {@code key}, limited to the first block of a blob. It is empty if the disk has lost it. */
-    ByteString readContentPrefix(String key) {
-        KeyRecord record = replicas.readRecord(ByteString.copyFromUtf8(key));
-        BlobBlocks blob = BlobFormat.describeBlob(record.getKey(), record.getValue());
-        return disk.hasBlob(blob.getBlobId())
-                ? BlobFormat.sliceContent(blob.toBuilder()
-                        .setBlockCount(1)
-                        .setData(disk.readBlocks(blob))
-                        .build())
-                : record.getContent();
+    /** Returns the ETag of the record of {@code key} that the node last reported in a comparison of records. */
+    String getComparedEtag(String key) {
+        return Objects.requireNonNull(comparedEtags.get(key));
     }
 
     boolean excludesNode(int node) {
@@ -283,8 +278,20 @@ final class SimulatedNode {
             }
             queuedWrites.add(new QueuedWrite(request, replyConsumer));
         } else {
-            process.scheduleAction(0, () -> replyConsumer.accept(replicas.processQuery(request)));
+            process.scheduleAction(0, () -> replyConsumer.accept(answerQuery(request)));
         }
+    }
+
+    private Reply answerQuery(Request request) {
+        Reply reply = replicas.processQuery(request);
+        if (request.hasFetchRecords() && request.getOmitContent()) {
+            for (KeyRecord record : reply.getRecordsList()) {
+                comparedEtags.put(
+                        record.getKey().toStringUtf8(),
+                        Records.formatEtag(record.getValue().getWriteId()));
+            }
+        }
+        return reply;
     }
 
     private void syncWrites() {

@@ -335,12 +335,9 @@ final class StoreSimulation {
 
     /** The trusted disks have lost nothing, so a refusal that names an acknowledged or observed write is false. */
     private void verifyWriteIsUnfinished(FaultInjector.DiscardedWrite write) {
-        assertThat(histories.get(write.key()).getOperations())
-                .as("a node refused to rejoin only because of an unfinished write: %s", write)
-                .extracting(RegisterHistory.Operation::description)
-                .anyMatch(description ->
-                        description.matches("(put|create|replace \\d+ by) " + write.number() + "(: false)?"))
-                .doesNotContain("read " + write.number());
+        assertThat(histories.get(write.key()).hasReturnedEtag(write.etag()))
+                .as("a client has received the ETag of %s, because of which a node refused to rejoin", write)
+                .isFalse();
     }
 
     private boolean holdsOnlyMetadata(int index) {

@@ -136,6 +136,15 @@ class StoreSimulationTest {
         assertThat(runSimulation(22_112, simulation).operationCount()).isPositive();
     }
 
+    /** A node refuses to rejoin because of a write's first attempt, and the second is acknowledged. */
+    @Test
+    void passesTheSeedOfAWriteRetriedAfterATrustedPairing() {
+        StoreSimulation simulation = new StoreSimulation(1018, PlantedBug.NONE, true);
+        simulation.enableTrustedStarts();
+
+        assertThat(runSimulation(1018, simulation).operationCount()).isPositive();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void repeatsRunOfSameSeed(boolean hasPartialDiskFaults) {
