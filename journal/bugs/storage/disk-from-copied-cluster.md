@@ -84,6 +84,24 @@
 
 **Test.** `CopiedDiskScenarioTest.spreadsChosenMapThatOnlyTheDepartedNodeHolds`.
 
+## The original's data was not kept if the disk was accepted
+
+**Found by** a model-run developer who checked the cases under [Limits](#limits).
+
+**Symptom.** The copy's records overwrote the original's in an ordinary rejoin or repair, and no node kept the old ones.
+
+**Cause.** Only the recovery options made a node preserve its disk.
+
+**Fix.** Each rejoin first looks for a participant whose last rejoin nobody confirms (`PairStamps.hasUnconfirmedRejoin`), and makes the other participants keep their data in `discarded/<time>`. Shards without witnesses now draw pair stamps too, which refuse no disk there. For a disk without a pair stamp, the evidence is a join epoch above the epochs of both peers.
+
+The request is an empty `discard_void_records`, which all releases since 13aa3cd3 accept, so the protocol and the formats are unchanged. That release does not preserve its disk.
+
+**Rejected.** Preserving from each node's own poll: a running node can miss the short time before the copy's node has rejoined. Preserving whenever a peer's record replaces one that it does not descend from: every unfinished write would cause that, and the copy's deletes would not.
+
+**Cost.** The same states arise in a single cluster, if a node restarts after a rejoin through one peer, that peer's disk is old or empty, and no witness confirms the rejoin. The shard serves as before, but up to two nodes keep a directory of hard links, with its space and its deleted content, until the operator deletes it. Creating it delays their writes.
+
+**Tests.** `PairedCopyScenarioTest.preservesTheOriginalBeforeUsingAnUnrecognizedDisk` and `DiscardedWritesTest.preservesTheOriginalBeforeUsingTheDiskOfACopyThatRanWithTwoNodes` rebuild the original from the preserved disk.
+
 ## Limits
 
 The stamps need cluster format version 5, and the copy's node must have finished its last rejoin, with both peers or with one and a witness. Its map otherwise spreads only if the peers cannot read the register, and one of them is still in the register's shard.
@@ -95,3 +113,9 @@ A pair stamp does not refuse the copy's disk if, when that disk starts:
 - A peer holds 8 later pair stamps, or a later trusted history.
 
 Without witnesses, two nodes of a copy serve if the third was excluded when it was taken, or with `--trust-disk`. The disks of the original and one of the copy are then exactly those of a single cluster in which the partner was rolled back, where that disk alone has the last writes and must be accepted. A stamp on the partner alone would decide only once the original's partner has caught up. It would also replace the stamp that all three know, and so let the disk of a copy that once ran with three nodes pass. `UnrecognizedDiskTest` shows this case and that of a silent witness, and is expected to fail.
+
+The original's data is not preserved in these cases:
+
+- The copy's last rejoin left no stamp, and its epoch is not above those of both peers, or one of them is empty or down. It leaves none below cluster format version 5, if it was interrupted, or if an earlier release ran it with two nodes. Without a random stamp, the states are those of a cluster without any fault. Preserving them would leave a directory after ordinary restarts.
+- A node is down when the copy's disk rejoins. The running node preserves its data, and the writes that it had missed remain only on the disk that was replaced.
+- The node has already preserved its disk since its process started.

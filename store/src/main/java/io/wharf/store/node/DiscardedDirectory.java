@@ -47,7 +47,8 @@ final class DiscardedDirectory {
         Files.move(unfinishedPath, finalPath, StandardCopyOption.ATOMIC_MOVE);
         NodeDirectory.syncPath(parentPath);
         LOG.warn(
-                "this node discards writes that its peers lack; {} keeps its previous data until you delete that directory",
+                "this node discards writes that its peers lack, or accepts those of a peer whose directory may be from a copy"
+                        + " of the cluster; {} keeps its previous data until you delete that directory",
                 finalPath);
     }
 

@@ -28,11 +28,11 @@ final class PairStamps {
     /** By position. A refusal does not end when a witness stops answering. */
     private final Map<Integer, PairStamp> refusedStamps = new HashMap<>();
 
-    /** Returns empty if the cluster format or the witnesses do not support pair stamps. */
+    /** Returns empty if the cluster format or the witnesses, if there are any, do not support pair stamps. */
     static Optional<PairStamp> drawStamp(Peer self, Peer partner, WitnessView witnesses, long epoch) {
         int position = JoinStamps.getPosition(self);
         if (!new ShardLayout(self.shard().getLatestMap()).allowsFeature(FormatFeature.JOIN_STAMPS)
-                || witnesses.listStamps(position).isEmpty()) {
+                || (hasWitnesses(self) && witnesses.listStamps(position).isEmpty())) {
             return Optional.empty();
         }
         return Optional.of(PairStamp.newBuilder()
@@ -44,11 +44,16 @@ final class PairStamps {
                 .build());
     }
 
-    /** Returns whether {@code partner} holds {@code stamp}, and a witness of {@code recorded} had no later one. */
+    /** Returns whether {@code partner} holds {@code stamp}, and a witness of {@code recorded}, if the shard has any, had no later one. */
     static boolean isStored(PairStamp stamp, Peer partner, WitnessView recorded) {
         return partner.getState().getKnownPairStampsList().contains(stamp)
-                && recorded.listStamps(stamp.getPosition()).stream()
-                        .anyMatch(previous -> previous.getSequenceNumber() < getEpoch(stamp));
+                && (!hasWitnesses(partner)
+                        || recorded.listStamps(stamp.getPosition()).stream()
+                                .anyMatch(previous -> previous.getSequenceNumber() < getEpoch(stamp)));
+    }
+
+    private static boolean hasWitnesses(Peer replica) {
+        return replica.shard().getShard().getWitnessCount() > 0;
     }
 
     /** Adds {@code stamps} to those of {@code state}, and keeps the latest {@link #MAX_STAMP_COUNT}. */
@@ -85,6 +90,31 @@ final class PairStamps {
         refusedStamps.put(stamp.getPosition(), stamp);
         // A silent partner may know the stamp, but the excluded third replica cannot replace it in a rejoin anyway.
         return partner.filter(peer -> peer.status().getVerified()).isPresent() ? Verdict.DIVERGED : Verdict.UNDECIDED;
+    }
+
+    /**
+     * Returns whether {@code peers} lack the last rejoin of {@code member}, although one of them took part in it, and no witness
+     * confirms it. Then that peer has a bad disk, or {@code member} has one from a copy of the cluster.
+     */
+    static boolean hasUnconfirmedRejoin(Peer member, List<Peer> peers, WitnessView witnesses) {
+        ShardState state = member.getState();
+        if (member.status().getVerified() || state.getDamaged()) {
+            return false;
+        }
+        if (hasValidStamp(state)) {
+            PairStamp stamp = state.getPairStamp();
+            return peers.stream().anyMatch(peer -> JoinStamps.getPosition(peer) == stamp.getPartnerPosition())
+                    && peers.stream()
+                            .noneMatch(peer ->
+                                    peer.getState().getKnownPairStampsList().contains(stamp))
+                    && !witnesses.listStamps(stamp.getPosition()).contains(stamp.getStamp());
+        }
+        // Each rejoin raises the epoch of at least one peer to its join epoch.
+        return peers.size() == 2
+                && peers.stream()
+                        .map(Peer::getState)
+                        .allMatch(peer -> !peer.getDamaged()
+                                && peer.getEpoch() < state.getVersion().getJoinEpoch());
     }
 
     /** Returns whether {@code member} has a pair stamp that {@code holder} and all witnesses of {@code shard} lack. */

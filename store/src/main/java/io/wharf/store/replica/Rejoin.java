@@ -6,6 +6,7 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.store.proto.DiskVersion;
 import io.wharf.store.proto.Fence;
 import io.wharf.store.proto.PairStamp;
+import io.wharf.store.proto.RecordList;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.protocol.LogKeys;
 import io.wharf.store.protocol.Records;
@@ -54,6 +55,7 @@ final class Rejoin {
             localReplica.setHoldsTransferredVotes(false);
         }
         TrustedHistory.checkSameHistory(listParticipants());
+        listParticipants().forEach(this::preservePeersOfPossibleCopy);
         if (spreadTrustedHistory(acceptDataLoss)) {
             return;
         }
@@ -94,6 +96,20 @@ final class Rejoin {
                                     ? ""
                                     : "; witnesses are not configured, not all running, or empty"),
                     null);
+        }
+    }
+
+    /** A disk that may be from a copy of the cluster may also be the only current one, so it is used once its peers have kept their data. */
+    private void preservePeersOfPossibleCopy(Peer member) {
+        List<Peer> peers = listParticipants().stream()
+                .filter(peer -> peer.node() != member.node())
+                .toList();
+        if (PairStamps.hasUnconfirmedRejoin(member, peers, witnesses)) {
+            // The guard fails if a peer's status predates the rejoin of member.
+            peers.forEach(peer -> peer.callIfUnfenced(shard.createRequest().setGetStatus(true)));
+            // A replica preserves its disk before any discard, also an empty one.
+            peers.forEach(peer ->
+                    peer.callIfUnfenced(shard.createRequest().setDiscardVoidRecords(RecordList.getDefaultInstance())));
         }
     }
 

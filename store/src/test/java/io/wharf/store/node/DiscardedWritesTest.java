@@ -2,6 +2,7 @@ package io.wharf.store.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.common.ClusterFormat;
 import io.wharf.store.StorageNodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,12 +10,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Acknowledged writes that only one disk holds when the operator uses a recovery option. */
+/** Acknowledged writes that only one disk holds when the operator uses a recovery option, or a disk from a copy of the cluster. */
 @Tag("slow")
 class DiscardedWritesTest extends StorageClusterFixture {
     @Test
@@ -57,6 +59,28 @@ class DiscardedWritesTest extends StorageClusterFixture {
 
         assertThat(store.listAllObjects("")).isEmpty();
         rebuildFromPreservedDirectory(2);
+        verifyObjects();
+    }
+
+    @Test
+    void preservesTheOriginalBeforeUsingTheDiskOfACopyThatRanWithTwoNodes() throws IOException {
+        cluster.getMembership().raiseFormatVersion(ClusterFormat.LATEST_VERSION);
+        putLogAndBlob("original");
+        cluster.stopNode(2);
+        AWAIT.until(() -> Stream.of(0, 1)
+                .allMatch(node -> cluster.getStatus(node).excludedNodes().contains(2)));
+        List.of(0, 1).forEach(cluster::stopNode);
+        copyTree(getNodePath(1), directory.resolve("original"));
+        List.of(0, 1).forEach(node -> cluster.startNode(cluster.getConfig(node)));
+        List.of(0, 1).forEach(cluster::awaitUp);
+        store.deleteObjects(List.copyOf(expectedObjects.keySet()));
+        List.of(0, 1).forEach(cluster::stopNode);
+        replaceDirectory(1, directory.resolve("original"));
+
+        IntStream.range(0, 3).forEach(node -> cluster.startNode(cluster.getConfig(node)));
+        IntStream.range(0, 3).forEach(cluster::awaitUp);
+
+        rebuildFromPreservedDirectory(1);
         verifyObjects();
     }
 

@@ -2,8 +2,10 @@ package io.wharf.store.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.wharf.common.ClusterFormat;
 import io.wharf.store.proto.Reply;
+import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.WitnessEntry;
 import io.wharf.store.protocol.StoreMembership;
@@ -259,6 +261,66 @@ class PairedCopyScenarioTest extends ScenarioFixture {
         assertThat(nodes.get(0).getRecoveryCause()).contains("a copy of this cluster");
         faults.startNode(3);
         assertOriginalSurvives(0, 0);
+    }
+
+    /** Nothing refuses the copy's disk in these cases. The lists name storage nodes by digits, and the witness is down. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, true, 01, 012, '', 1",
+        "0, true, 01, 01, '', 1",
+        "0, true, 01, 0, '', 1",
+        "0, true, '', 012, 1, 2",
+        "1, true, 01, 012, '', 1",
+        "1, true, '', 012, 1, 2",
+        "0, false, 012, 012, '', 1",
+        "1, false, 012, 0, '', 2"
+    })
+    void preservesTheOriginalBeforeUsingAnUnrecognizedDisk(
+            int witnessCount,
+            boolean hasStamps,
+            String originalNodes,
+            String restartedNodes,
+            String emptiedNodes,
+            int preservingNode) {
+        startCluster(3, 3, witnessCount);
+        if (hasStamps) {
+            finalizeFormat();
+        }
+        runOnStore(store -> store.putObject("key", CONTENT));
+        crashAndExcludeNode(2);
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        nodes.forEach(SimulatedNode::crashNode);
+        // Without stamps, only a copy with higher epochs is detected.
+        IntStream.range(0, hasStamps ? 1 : 6).forEach(_ -> restartNodes("01"));
+        runOnStore(store -> store.putObject("key", ByteString.EMPTY));
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        nodes.forEach(node -> node.restoreSnapshot(ORIGINAL_SNAPSHOT));
+        // A purge would prove that the copy's disk is old.
+        network.dropRequests(Request::hasPreparePurgeEpoch);
+        int originalKeyCount = originalNodes.isEmpty() ? 0 : KEY_COUNT;
+        restartNodes(originalNodes);
+        putKeys("original-", originalKeyCount);
+        assertThat(nodes).allMatch(node -> node.getDisk().findPreservedDisk().isEmpty());
+
+        nodes.subList(3, nodes.size()).forEach(SimulatedNode::crashNode);
+        nodes.get(0).restoreSnapshot(COPY_SNAPSHOT);
+        emptiedNodes.chars().forEach(digit -> nodes.get(digit - '0').emptyDisk());
+        restartedNodes.chars().forEach(digit -> faults.restartNode(digit - '0', 0));
+        advanceTime(Duration.ofSeconds(8));
+
+        assertThat(nodes.get(preservingNode).getDisk().findPreservedDisk()).isPresent();
+        nodes.forEach(node -> {
+            if (node.getNodeIndex() == preservingNode) {
+                node.restorePreservedDisk();
+            } else {
+                node.emptyDisk();
+            }
+        });
+        nodes.get(0).acceptDataLoss();
+        restartNodes("012");
+        assertKeyCount("original-", originalKeyCount);
+        runOnStore(store ->
+                assertThat(store.getObject("key").orElseThrow().content()).isEqualTo(CONTENT));
     }
 
     private static Reply removeWitnessStamps(Reply reply) {

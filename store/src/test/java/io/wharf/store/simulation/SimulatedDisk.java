@@ -24,6 +24,7 @@ final class SimulatedDisk implements RowStore, BlobStore {
     private final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Records.KEY_ORDER);
     private final Map<ByteString, ByteString> blobs = new TreeMap<>(Records.KEY_ORDER);
     private final NavigableSet<ByteString> unreadableKeys = new TreeSet<>(Records.KEY_ORDER);
+    private Optional<SimulatedDisk> preservedDisk = Optional.empty();
     private boolean full;
     private long freeBytes = Long.MAX_VALUE;
     private long capacityBytes = Long.MAX_VALUE;
@@ -134,9 +135,17 @@ final class SimulatedDisk implements RowStore, BlobStore {
                 (key, value) -> rows.compute(ByteString.copyFrom(key.toByteArray()), (_, _) -> value.orElse(null)));
     }
 
-    /** No simulated operator reads the copy; DiscardedWritesTest covers it on real disks. */
     @Override
-    public void preserveDisk() {}
+    public void preserveDisk() {
+        if (preservedDisk.isEmpty()) {
+            preservedDisk = Optional.of(copyDisk());
+        }
+    }
+
+    /** Returns the content at the first call of {@link #preserveDisk}. */
+    Optional<SimulatedDisk> findPreservedDisk() {
+        return preservedDisk;
+    }
 
     @Override
     public boolean hasReservedSpace() {

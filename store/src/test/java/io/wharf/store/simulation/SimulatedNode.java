@@ -201,6 +201,12 @@ final class SimulatedNode {
         disk = new SimulatedDisk();
     }
 
+    /** Crashes the node and gives it the disk that it has preserved, or an empty one. */
+    void restorePreservedDisk() {
+        crashNode();
+        disk = disk.findPreservedDisk().orElseGet(SimulatedDisk::new);
+    }
+
     void restoreLastSnapshot() {
         restoreSnapshot(snapshots.size() - 1);
     }
