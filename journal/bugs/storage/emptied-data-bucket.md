@@ -31,3 +31,7 @@ A failover has no signal: the endpoint, the token and the ETags stay the same. T
 | A periodic listing | It refuses the replica only after writes have gone to it, when the original is refused too. It would turn one missing file into an outage of all tables |
 
 A refusal would not restore a file either. What remains is that a missing object causes errors and no further damage. Data objects are immutable and have unique keys, so it can be copied at any later time. The collector takes references from the log and the current checkpoint, and stops if that is missing. `MissingDataObjectTest` removes data files, indexes, checkpoint manifests and chunks. Reads fail with 72000 or XX001, `wharf verify` reports the objects, and after further commits and collections the same node reads all rows once they return.
+
+A second model-run developer checked the argument, and read how absent objects are handled. `ObjectTransfers` throws for each absent data file, index or chunk. The collector marks a listed object only if the state does not refer to it, so an unlisted one changes no mark. `HistoryReader` skips an incomplete checkpoint, replays the log from an earlier one, and otherwise throws 72000.
+
+One untested case remains. If the manifest at the floor is absent, and a retried put has left a second one of the same version, `LiveDatabaseCollector.backdateMarks` keeps only the chunks of the second. Chunks of past checkpoints may then be deleted before their retention ends. The current checkpoint and the data files are not affected.

@@ -27,6 +27,8 @@ A successor whose final copy took over 3 s was excluded, which voided the offer.
 2. W, B and the second witness acknowledge x.
 3. They stop. B's disk is rolled back to before x, and B, A and the first witness continue, as a complete pair must. They report x as absent.
 
+**A successor that cannot reach its predecessor** is never excluded while both answer the voters and all witnesses run. A model-run tester noted this, and it stays. An exclusion would not let the move finish, because the successor copies from a complete pair only if the map marks its predecessor as timed out. It would also void the offer, so that the shard would stay down after the loss of a zone even if the link returned. Without it, the shard serves through the restart of either voter, and the voters exclude the successor as soon as one witness fails. It stops if all witnesses fail within the same 3 s, until one returns. `ZoneLossScenarioTest.servesThroughSingleFailuresWhileTheSuccessorIsCutOffFromItsPredecessor` shows the single failures.
+
 **Cost.** One more request in each handover. Until a slow handover ends, each write needs an attestation. Both nodes of the move need this release.
 
 **Tests.** `ZoneLossScenarioTest`, and `StoreSimulationTest.staysLinearizableWhenZonesFailDuringHandovers`. `ZoneLossDuringMoveTest` shows the limit, and is expected to fail.

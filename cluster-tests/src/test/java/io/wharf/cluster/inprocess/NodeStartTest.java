@@ -3,10 +3,12 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.CommitOptions;
@@ -18,6 +20,7 @@ import io.wharf.server.node.ComputeNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,16 +50,39 @@ class NodeStartTest extends InProcessCluster {
         waitUntilAsserted(() -> RegistrationCheck.checkNoEarlierRelease(store, AUTOMATIC_FAILOVER));
     }
 
+    /** The ticker advances only when it is read, so the wait does not depend on the machine's speed. */
+    @Test
+    @KnownIssue(failurePattern = "the wait before the registration")
+    void registersBeforeTheFailureTimeoutAfterAllNodesHaveCrashed() {
+        InProcessNode crashed = startNode("ingest-0");
+        crashed.createCounters(DATABASE);
+        CommitEnvironment base = crashed.service.getEnvironment();
+        crashed.killNode();
+        AtomicLong elapsedNanos = new AtomicLong();
+        Ticker ticker = new Ticker() {
+            @Override
+            public long read() {
+                return elapsedNanos.addAndGet(Duration.ofMillis(100).toNanos());
+            }
+        };
+
+        RegistrationCheck.evictUnconfirmedNodes(
+                new NodeAddress("etl-0", "etl", "127.0.0.1", 0, 0),
+                createRefusedEnvironment(base, CommitOptions.DEFAULT, ticker));
+
+        assertThat(Duration.ofNanos(elapsedNanos.get()))
+                .as("the wait before the registration")
+                .isLessThan(CommitOptions.DEFAULT.failureTimeout());
+    }
+
     @Test
     void evictsNoNodeThatRefusesConnectionsButRenewsItsLeases() {
         InProcessNode running = startNode("ingest-0");
         running.createCounters(DATABASE);
         CommitEnvironment base = running.service.getEnvironment();
         CommitOptions options = base.options();
-        CommitEnvironment environment = new CommitEnvironment(
-                store,
-                base.tableStorage(),
-                base.transport(),
+        CommitEnvironment environment = createRefusedEnvironment(
+                base,
                 new CommitOptions(
                         Duration.ofSeconds(5),
                         options.failureTimeout(),
@@ -66,9 +92,18 @@ class NodeStartTest extends InProcessCluster {
                         options.announcementTimeout(),
                         options.checkpointInterval(),
                         options.maxTailBytes()),
-                base.ticker(),
-                base.clock(),
-                new PeerInterceptor() {
+                base.ticker());
+        NodeRecord expectedRecord = running.service.getNode();
+
+        RegistrationCheck.evictUnconfirmedNodes(new NodeAddress("ingest-1", "ingest", "127.0.0.1", 0, 0), environment);
+
+        assertThat(catalog.readTopology().isUp(expectedRecord)).isTrue();
+    }
+
+    /** Returns an environment in which every peer refuses connections. */
+    private CommitEnvironment createRefusedEnvironment(CommitEnvironment base, CommitOptions options, Ticker ticker) {
+        return new CommitEnvironment(
+                store, base.tableStorage(), base.transport(), options, ticker, base.clock(), new PeerInterceptor() {
                     @Override
                     public CompletableFuture<ByteString> interceptCall(
                             String targetNodeId,
@@ -84,10 +119,5 @@ class NodeStartTest extends InProcessCluster {
                         return false;
                     }
                 });
-        NodeRecord expectedRecord = running.service.getNode();
-
-        RegistrationCheck.evictUnconfirmedNodes(new NodeAddress("ingest-1", "ingest", "127.0.0.1", 0, 0), environment);
-
-        assertThat(catalog.readTopology().isUp(expectedRecord)).isTrue();
     }
 }

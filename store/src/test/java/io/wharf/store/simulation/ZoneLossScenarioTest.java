@@ -72,6 +72,27 @@ class ZoneLossScenarioTest extends ScenarioFixture {
                 listVoters(shard).stream().allMatch(node -> nodes.get(node).excludesNode(SUCCESSOR)));
     }
 
+    /** The voters do not exclude this successor while both witnesses answer. */
+    @Test
+    void servesThroughSingleFailuresWhileTheSuccessorIsCutOffFromItsPredecessor() {
+        MapShard shard = startSlowHandover();
+
+        for (int voter : listVoters(shard)) {
+            faults.restartNode(voter, 0);
+            putKeys("restart-" + voter + "-", 40);
+        }
+        for (int witness : WITNESSES) {
+            nodes.get(witness).crashNode();
+            putKeys("witness-" + witness + "-", 40);
+            advanceTime(Duration.ofSeconds(5));
+        }
+
+        assertKeyCount("before-", 40);
+        WITNESSES.forEach(faults::startNode);
+        network.healNetwork();
+        awaitCondition(() -> nodes.stream().allMatch(SimulatedNode::isUp) && RebalancePlanner.isBalanced(getLayout(0)));
+    }
+
     @Test
     void transfersVotesOnlyOnce() {
         MapShard shard = startHandover();
