@@ -140,6 +140,12 @@ final class Rejoin {
         if (lostKeys.isEmpty()) {
             return;
         }
+        if (!TrustedHistory.holdsAllKeys(source)) {
+            throw new StoreUnavailableException(
+                    "node " + target.node() + " holds writes that node " + source.node()
+                            + " lacks, which has not caught up since --trust-disk was used; start the third node",
+                    null);
+        }
         // The successor of a log entry is written only after that is chosen.
         Optional<ByteString> chosenKey = lostKeys.stream()
                 .filter(key -> lostKeys.contains(LogKeys.getNextKey(key)))

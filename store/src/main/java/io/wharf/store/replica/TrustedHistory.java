@@ -66,7 +66,15 @@ final class TrustedHistory {
     static Optional<Peer> findNewerSource(Peer replica, List<Peer> peers) {
         return peers.stream()
                 .filter(peer -> !peer.getState().getDamaged() && getEpoch(peer) > getEpoch(replica))
-                .max(Comparator.comparingLong(TrustedHistory::getEpoch));
+                .max(Comparator.comparingLong(TrustedHistory::getEpoch).thenComparing(TrustedHistory::holdsAllKeys));
+    }
+
+    /**
+     * Returns false from an adoption until the replica's rejoin. Meanwhile it lacks the keys that were rewritten since the
+     * trusted epoch. The pairing epoch shows that the replica has created its history, or has rejoined in it.
+     */
+    static boolean holdsAllKeys(Peer replica) {
+        return replica.getState().getPairingEpoch() >= getEpoch(replica);
     }
 
     /** Throws if two of {@code replicas} continue the same history in different ways. Only the operator can choose one. */

@@ -25,7 +25,7 @@ class StoreSimulationTest {
     /** The search for a bug that few seeds find starts here. Update a seed when a change of the protocol moves it. */
     private static final Map<PlantedBug, Long> KNOWN_FAILING_SEEDS = Map.of(
             PlantedBug.NO_FENCE,
-            540L,
+            589L,
             PlantedBug.NO_EXCLUSION_CHECK,
             894L,
             PlantedBug.NO_FINAL_COPY,
@@ -143,6 +143,15 @@ class StoreSimulationTest {
         simulation.enableTrustedStarts();
 
         assertThat(runSimulation(1018, simulation).operationCount()).isPositive();
+    }
+
+    /** A node with an old disk reaches only a peer that has adopted the trusted history, and has not caught up. */
+    @Test
+    void passesTheSeedOfAnOldDiskDuringAnAdoption() {
+        StoreSimulation simulation = new StoreSimulation(700_813, PlantedBug.NONE, false, true);
+        simulation.enableTrustedStarts();
+
+        assertThat(runSimulation(700_813, simulation).operationCount()).isPositive();
     }
 
     @ParameterizedTest
