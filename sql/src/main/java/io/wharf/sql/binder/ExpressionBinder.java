@@ -236,6 +236,9 @@ final class ExpressionBinder {
     private Expression resolveColumn(ExpressionSyntax reference, QualifiedName name) {
         Field field = scope.resolveColumn(name);
         context.recordColumnReference(name, scope);
+        context.getRelations()
+                .recordQualifier(
+                        name.parts().subList(0, name.parts().size() - 1), name.getLastPart(), name.offset(), scope);
         context.getDomains().recordDomain(reference, field.domainId());
         return field.value();
     }

@@ -59,6 +59,7 @@ final class RelationResolver {
     private Consumer<TableSyntax.NamedTable> referenceListener = _ -> {};
     private Consumer<String> wholeRowListener = _ -> {};
     private BiConsumer<ExpressionSyntax.Star, Scope> starListener = (_, _) -> {};
+    private @Nullable RelationReferences relationReferences;
 
     RelationResolver(BindContext context, BindEnvironment environment) {
         this.context = context;
@@ -309,6 +310,24 @@ final class RelationResolver {
         return expandView(view, outer);
     }
 
+    /** Returns the collection that will have the references of the view or policy condition with the text {@code sql}. */
+    RelationReferences collectReferences(String sql) {
+        relationReferences = new RelationReferences(sql);
+        return relationReferences;
+    }
+
+    /** Records the {@code qualifier}, if any, of the column {@code columnName} at {@code offset}, or of a star if that is null. */
+    void recordQualifier(List<String> qualifier, @Nullable String columnName, int offset, Scope scope) {
+        if (relationReferences != null
+                && expandedView != null
+                && !qualifier.isEmpty()
+                && relationReferences.sql().equals(expandedView.querySql())) {
+            relationReferences
+                    .references()
+                    .add(new RelationReferences.Reference(offset, scope.resolveRelation(qualifier), columnName));
+        }
+    }
+
     /** Records a whole-row reference to the FROM item {@code itemName}. */
     void recordWholeRow(String itemName) {
         wholeRowListener.accept(itemName);
@@ -316,6 +335,7 @@ final class RelationResolver {
 
     void recordStar(ExpressionSyntax.Star star, Scope scope) {
         starListener.accept(star, scope);
+        recordQualifier(star.qualifier(), null, star.offset(), scope);
     }
 
     void recordReference(TableSyntax.NamedTable table, RelationDefinition relation) {
@@ -327,10 +347,14 @@ final class RelationResolver {
     }
 
     private Optional<ViewDefinition.Dependency> findDependency(QualifiedName name) {
+        return findStoredDependencies().flatMap(candidates -> ViewDependencies.findDependency(candidates, name));
+    }
+
+    /** Returns the dependencies of the current text, if that is a view, a policy condition or a resolved body. */
+    private Optional<List<ViewDefinition.Dependency>> findStoredDependencies() {
         return context.findFixedNames()
                 .map(FunctionDefinition.Resolution::dependencies)
-                .or(() -> Optional.ofNullable(expandedView).map(ViewDefinition::dependencies))
-                .flatMap(candidates -> ViewDependencies.findDependency(candidates, name));
+                .or(() -> Optional.ofNullable(expandedView).map(ViewDefinition::dependencies));
     }
 
     /** Returns the schema that {@code name} specifies, or null if it is unqualified. */
@@ -367,11 +391,9 @@ final class RelationResolver {
 
     /** Returns the schema name by which a query qualifies the columns of {@code relation}, written as {@code name}. */
     String getColumnQualifier(QualifiedName name, RelationDefinition relation) {
-        if (name.getQualifier() != null || expandedView == null) {
-            return Objects.requireNonNullElse(name.getQualifier(), relation.schemaName());
-        }
-        // The relation may have moved to another schema since the view was created.
-        return ViewDependencies.findWrittenSchema(expandedView, relation.id()).orElse(Namespace.UNKNOWN_SCHEMA);
+        return findStoredDependencies()
+                .map(candidates -> ViewDependencies.getColumnQualifier(candidates, name, relation.id()))
+                .orElse(Objects.requireNonNullElse(name.getQualifier(), relation.schemaName()));
     }
 
     /** Returns the fields under which the {@code columns} of {@code relation}, written as {@code name}, are visible. */

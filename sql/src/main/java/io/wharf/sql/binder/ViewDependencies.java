@@ -47,9 +47,17 @@ final class ViewDependencies {
                 .findFirst();
     }
 
-    /** Returns the schema of the relation {@code relationId} at the creation of {@code view}, if its text names that. */
-    static Optional<String> findWrittenSchema(ViewDefinition view, long relationId) {
-        return view.dependencies().stream()
+    /** Returns the schema by which a text with {@code dependencies} qualifies the columns of the relation written as {@code name}, which may have moved since. */
+    static String getColumnQualifier(
+            List<ViewDefinition.Dependency> dependencies, QualifiedName name, long relationId) {
+        return Optional.ofNullable(name.getQualifier())
+                .or(() -> findWrittenSchema(dependencies, relationId))
+                .orElse(Namespace.UNKNOWN_SCHEMA);
+    }
+
+    /** Returns the schema of the relation {@code relationId} at the creation of the text, if one of its {@code dependencies} names that. */
+    private static Optional<String> findWrittenSchema(List<ViewDefinition.Dependency> dependencies, long relationId) {
+        return dependencies.stream()
                 .filter(dependency -> dependency.relationId() == relationId
                         && dependency.writtenName().contains("."))
                 .map(dependency -> (ExpressionSyntax.ColumnReference) Parser.parseExpression(dependency.writtenName()))

@@ -15,7 +15,6 @@ import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.Keywords;
-import io.wharf.sql.parser.LiteralReplacement;
 import io.wharf.sql.parser.ObjectCalls;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.RelationRenaming;
@@ -32,7 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -49,6 +48,9 @@ public final class ViewTexts {
 
     private final Set<String> wholeRowNames = new HashSet<>();
     private final Set<String> newAliases = new HashSet<>();
+    /** The offsets of the FROM items that get their written names as aliases. */
+    private final Set<Integer> newAliasOffsets = new HashSet<>();
+
     private final Map<ExpressionSyntax.Star, Scope> scopesByStar = new HashMap<>();
     private final Set<Integer> replacedAliasOffsets = new HashSet<>();
     /** By offset, the name of each FROM item that gets column aliases. */
@@ -180,8 +182,9 @@ public final class ViewTexts {
     }
 
     private String editText() {
-        BoundQuery original =
-                createResolver().inspectView(view, outer, references::add, scopesByStar::put, wholeRowNames::add);
+        RelationResolver resolver = createResolver();
+        RelationReferences relationReferences = resolver.collectReferences(view.querySql());
+        BoundQuery original = resolver.inspectView(view, outer, references::add, scopesByStar::put, wholeRowNames::add);
         boolean restoresColumns =
                 view.dependencies().stream().anyMatch(this::hasChangedColumns) && !bindsToCurrentColumns();
         Map<Integer, String> textsByOffset = new HashMap<>();
@@ -191,12 +194,15 @@ public final class ViewTexts {
                     .filter(text -> !text.equals(ViewDependencies.formatName(reference.name())))
                     .ifPresent(text -> textsByOffset.put(reference.name().offset(), text));
         }
-        Optional<ViewDefinition> aliased = newAliases.stream()
-                .sorted()
-                .flatMap(name -> addDistinctAliases(name, restoresColumns).stream())
-                .findFirst();
-        if (aliased.isPresent()) {
-            return new ViewTexts(aliased.get(), outer, environment).editText();
+        for (String name : newAliases.stream().sorted().toList()) {
+            if (!isEquivalent(view, removeSchemas(name))) {
+                ViewDefinition aliased = addDistinctAliases(name, relationReferences);
+                if (isEquivalent(view, aliased)) {
+                    return new ViewTexts(aliased, outer, environment).editText();
+                }
+                // A former schema makes the restore fail, whereas its removal could select another FROM item.
+                newAliases.remove(name);
+            }
         }
         scopesByStar.forEach((star, scope) -> {
             List<Namespace.Relation> relations = star.qualifier().isEmpty()
@@ -208,7 +214,7 @@ public final class ViewTexts {
             }
         });
         String sql = RelationRenaming.renameRelations(
-                view.querySql(), textsByOffset, replacedAliasOffsets, newAliases, this::renameLiteral);
+                view.querySql(), textsByOffset, Map.of(), replacedAliasOffsets, newAliases, this::renameLiteral);
         List<String> columnNames = Field.getColumnNames(view);
         return !outer.equals(Scope.EMPTY) || original.names().equals(columnNames)
                 ? sql
@@ -221,52 +227,51 @@ public final class ViewTexts {
                                 Keywords.quoteIdentifier(view.name()));
     }
 
-    /** Returns the view with an alias for each FROM item called {@code name}, if only their former schemas distinguish them. */
-    private Optional<ViewDefinition> addDistinctAliases(String name, boolean restoresColumns) {
-        Map<QualifiedName, ViewDefinition.Dependency> dependenciesByItem =
-                new TreeMap<>(Comparator.comparingInt(QualifiedName::offset));
-        references.stream()
+    /** Returns the view with the edits that make {@code name} an alias, but with the written names of its relations. */
+    private ViewDefinition removeSchemas(String name) {
+        Map<Integer, String> itemsByOffset = new HashMap<>();
+        listUnaliasedItems(name).stream()
+                .filter(item -> newAliasOffsets.contains(item.offset()))
+                .forEach(item -> itemsByOffset.put(item.offset(), formatAliasedItem(item, name)));
+        return replaceQuery(
+                view,
+                RelationRenaming.renameRelations(
+                        view.querySql(), itemsByOffset, Map.of(), Set.of(), Set.of(name), UnaryOperator.identity()));
+    }
+
+    /** Returns the view with a unique alias for each relation that FROM items call {@code name}, and with the references that use it. */
+    private ViewDefinition addDistinctAliases(String name, RelationReferences relationReferences) {
+        Map<Integer, String> itemsByOffset = new HashMap<>();
+        Map<String, String> aliasesBySchema = new HashMap<>();
+        for (QualifiedName item : listUnaliasedItems(name)) {
+            ViewDependencies.findDependency(view.dependencies(), item).ifPresent(dependency -> {
+                String suffix = (aliasesBySchema.size() + 1) + "_";
+                String alias = aliasesBySchema.computeIfAbsent(
+                        ViewDependencies.getColumnQualifier(view.dependencies(), item, dependency.relationId()),
+                        _ -> ObjectNames.generateName(
+                                name, "", suffix, view.querySql().toLowerCase(Locale.ROOT)::contains));
+                itemsByOffset.put(item.offset(), formatAliasedItem(item, alias));
+            });
+        }
+        Map<Integer, String> namesByOffset = relationReferences.formatNames(
+                relation -> relation.name().equals(name) ? aliasesBySchema.get(relation.schemaName()) : null);
+        return replaceQuery(
+                view,
+                RelationRenaming.renameRelations(
+                        view.querySql(), itemsByOffset, namesByOffset, Set.of(), Set.of(), UnaryOperator.identity()));
+    }
+
+    private List<QualifiedName> listUnaliasedItems(String name) {
+        return references.stream()
                 .filter(reference -> reference.alias() == null
                         && reference.name().getLastPart().equals(name))
-                .forEach(reference -> ViewDependencies.findDependency(view.dependencies(), reference.name())
-                        .ifPresent(dependency -> dependenciesByItem.put(reference.name(), dependency)));
-        List<Long> relationIds = dependenciesByItem.values().stream()
-                .map(ViewDefinition.Dependency::relationId)
-                .distinct()
+                .map(TableSyntax.NamedTable::name)
+                .sorted(Comparator.comparingInt(QualifiedName::offset))
                 .toList();
-        List<QualifiedName> columns = RelationRenaming.listQualifiedColumns(view.querySql(), name);
-        if (relationIds.size() < 2
-                || (columns.isEmpty()
-                        && dependenciesByItem.values().stream()
-                                .allMatch(dependency ->
-                                        getRelation(dependency).name().equals(name)
-                                                && !(restoresColumns && hasChangedColumns(dependency))))) {
-            return Optional.empty();
-        }
-        Map<Integer, String> textsByOffset = new HashMap<>();
-        Map<String, String> aliasesBySchema = new HashMap<>();
-        dependenciesByItem.forEach((item, dependency) -> {
-            String alias = Keywords.quoteIdentifier(ObjectNames.generateName(
-                    name,
-                    "",
-                    (relationIds.indexOf(dependency.relationId()) + 1) + "_",
-                    view.querySql().toLowerCase(Locale.ROOT)::contains));
-            textsByOffset.put(item.offset(), ViewDependencies.formatName(item) + " AS " + alias);
-            aliasesBySchema.put(Objects.requireNonNullElse(item.getQualifier(), Namespace.UNKNOWN_SCHEMA), alias);
-        });
-        for (QualifiedName column : columns) {
-            String alias = aliasesBySchema.getOrDefault(
-                    column.parts().getFirst(), aliasesBySchema.get(Namespace.UNKNOWN_SCHEMA));
-            String columnName = column.getLastPart();
-            if (alias != null) {
-                textsByOffset.put(
-                        column.offset(),
-                        columnName.equals("*") ? alias : alias + "." + Keywords.quoteIdentifier(columnName));
-            }
-        }
-        return Optional.of(replaceQuery(
-                        view, LiteralReplacement.replaceLiterals(view.querySql(), _ -> null, textsByOffset::get)))
-                .filter(edited -> isEquivalent(view, edited));
+    }
+
+    private static String formatAliasedItem(QualifiedName item, String alias) {
+        return ViewDependencies.formatName(item) + " AS " + Keywords.quoteIdentifier(alias);
     }
 
     /** Returns whether the text has the same meaning if it sees the columns that its relations have now. */
@@ -305,21 +310,28 @@ public final class ViewTexts {
             return sql;
         }
         if (reference.alias() == null) {
-            newAliases.add(reference.name().getLastPart());
+            recordNewAlias(reference.name());
         }
         return reference.alias() != null
                 ? sql
                 : sql + " AS " + Keywords.quoteIdentifier(reference.name().getLastPart());
     }
 
+    private void recordNewAlias(QualifiedName item) {
+        newAliases.add(item.getLastPart());
+        newAliasOffsets.add(item.offset());
+    }
+
     /** Returns whether a column reference may qualify {@code relation} by a schema that it has left. */
     private boolean mayHaveMoved(QualifiedName writtenName, RelationDefinition relation) {
-        return writtenName.getQualifier() != null
-                ? !relation.schemaName().equals(writtenName.getQualifier())
-                : !view.querySql()
-                        .toLowerCase(Locale.ROOT)
-                        .replace("\"", "")
-                        .contains((relation.schemaName() + "." + relation.name() + ".").toLowerCase(Locale.ROOT));
+        if (writtenName.getQualifier() != null) {
+            return !relation.schemaName().equals(writtenName.getQualifier());
+        }
+        List<QualifiedName> items = listUnaliasedItems(relation.name());
+        return RelationRenaming.listQualifiedColumns(view.querySql(), relation.name()).stream()
+                .map(column -> column.parts().getFirst())
+                .anyMatch(schemaName -> !schemaName.equals(relation.schemaName())
+                        && items.stream().noneMatch(item -> schemaName.equals(item.getQualifier())));
     }
 
     /** Unlike a subquery, column aliases keep the table's primary key visible to GROUP BY, and its current columns to a whole-row reference. */
@@ -328,7 +340,7 @@ public final class ViewTexts {
                 reference.alias(), new TableSyntax.Alias(reference.name().getLastPart(), List.of()));
         aliasesByOffset.put(reference.name().offset(), alias.name());
         if (reference.alias() == null) {
-            newAliases.add(alias.name());
+            recordNewAlias(reference.name());
         } else {
             replacedAliasOffsets.add(reference.name().offset());
         }

@@ -77,9 +77,7 @@ final class WholeRows {
         Namespace.Relation relation = findRelation(syntax);
         return relation == null
                 ? List.of(binder.bind(syntax))
-                : referenceFields(relation, syntax.offset()).stream()
-                        .map(Field::value)
-                        .toList();
+                : referenceFields(relation, syntax).stream().map(Field::value).toList();
     }
 
     /** Compares two records, at least one of which is a whole row. Their NULL fields are equal, and only an absent row is NULL. */
@@ -173,7 +171,7 @@ final class WholeRows {
         if (relation == null) {
             return binder.bind(syntax);
         }
-        List<Field> fields = referenceFields(relation, syntax.offset());
+        List<Field> fields = referenceFields(relation, syntax);
         if (relation.primaryKey().isEmpty()) {
             return createObject(fields, binder.getContext().mayLackRows());
         }
@@ -184,7 +182,11 @@ final class WholeRows {
                 createObject(fields, false));
     }
 
-    private List<Field> referenceFields(Namespace.Relation relation, int offset) {
+    private List<Field> referenceFields(Namespace.Relation relation, ExpressionSyntax syntax) {
+        int offset = syntax.offset();
+        List<String> qualifier =
+                syntax instanceof ExpressionSyntax.Star star ? star.qualifier() : List.of(relation.name());
+        binder.getContext().getRelations().recordQualifier(qualifier, null, offset, scope);
         List<Field> rowTypeFields = relation.rowTypeFields();
         binder.getContext().getRelations().recordWholeRow(relation.name());
         return (rowTypeFields == null ? relation.fields() : rowTypeFields)

@@ -15,6 +15,7 @@ public final class RelationRenaming {
      * Returns {@code sql} with the new names.
      *
      * @param itemsByOffset the FROM item or select list that replaces the dotted name or star at each offset of {@code sql}
+     * @param namesByOffset the text that replaces only the dotted name at each offset
      * @param aliasOffsets the offsets of the items whose replacements include their aliases
      * @param newAliases the names of relations that become aliases, and so can no longer follow a schema in a column reference
      * @param renameLiteral maps the value of each literal that is cast to regclass
@@ -22,6 +23,7 @@ public final class RelationRenaming {
     public static String renameRelations(
             String sql,
             Map<Integer, String> itemsByOffset,
+            Map<Integer, String> namesByOffset,
             Set<Integer> aliasOffsets,
             Set<String> newAliases,
             UnaryOperator<String> renameLiteral) {
@@ -44,6 +46,9 @@ public final class RelationRenaming {
                     tokens.parseOptionalColumnNames();
                 }
                 replacement = prefix + itemsByOffset.get(token.offset());
+            } else if (namesByOffset.containsKey(token.offset())) {
+                tokens.parseNameSuffix(token.text(), token.offset());
+                replacement = namesByOffset.get(token.offset());
             } else if (token.kind() == TokenKind.STRING && isAtRegclassCast(tokens)) {
                 replacement = "'" + renameLiteral.apply(token.text()).replace("'", "''") + "'";
             } else if (tokens.peek(2).matches(".")
