@@ -6,8 +6,8 @@
 
 **Cause.** Virtual columns are stored, and the replacement changed only the function.
 
-**Fix.** `VirtualColumns` binds each virtual column with the old and the new function, which also finds indirect calls. If the results differ, the statement rewrites the table. A `RESTORE TABLE` or `CLONE` of a version with other results is refused. A model-run tester found that `ALTER TYPE ... ADD VALUE` caused that refusal too, so the expressions are compared only if a function of that version has changed. Computing the column at each read would leave its indexes, keys and exported files stale.
+**Fix.** `VirtualColumns` binds each virtual column with the old and the new function, which also finds indirect calls. If the results differ, the statement rewrites the table. A `RESTORE TABLE` or `CLONE` of a version with other results is refused. A model-run tester found that `ALTER TYPE ... ADD VALUE` caused that refusal too, so it needs a change of a function that the column calls. The first form of that test compared all functions of the database, and missed a changed default of a parameter. Computing the column at each read would leave its indexes, keys and exported files stale.
 
-**Cost.** A command has one write, and the rewrite evaluates the table's checks as the statement's user. So the replacement is 0A000 for several tables, or for a table of another owner. PostgreSQL refuses such a column altogether. Not covered: a table that is created concurrently with the replacement, and a new overload that captures a call in a string body. A changed type still causes the refusal if any function of that version has also been replaced, renamed, overloaded or dropped.
+**Cost.** A command has one write, and the rewrite evaluates the table's checks as the statement's user. So the replacement is 0A000 for several tables, or for a table of another owner. PostgreSQL refuses such a column altogether. Not covered: a new overload that captures a call in a string body.
 
-**Test.** `StoredDefinitionTest.virtualColumnFollowsItsReplacedFunction`, `invalidReplacementChangesNeitherFunctionNorVirtualColumn`, `pastVirtualValuesAreRestoredAfterAddValue` and `pastVirtualValuesOfAReplacedFunctionAreNotRestored`.
+**Test.** `StoredDefinitionTest.virtualColumnFollowsItsReplacedFunction`, `invalidReplacementChangesNeitherFunctionNorVirtualColumn`, `pastVirtualValuesAreRestoredAfterAddValue`, `pastVirtualValuesAreRestoredAfterAddValueAndChangesOfOtherFunctions`, `pastVirtualValuesOfAReplacedParameterDefaultAreNotRestored` and `pastVirtualValuesOfAReplacedFunctionAreNotRestored`.

@@ -1,7 +1,6 @@
 package io.wharf.sql.binder;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -13,9 +12,7 @@ import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Expressions;
 import java.time.ZoneOffset;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,7 +47,7 @@ record VirtualColumns(BindContext context) {
         }
         TypeChanges values = new TypeChanges(context, table);
         for (ColumnDefinition column : listChangedColumns(table, catalog, replacement)) {
-            if (!IndexBinder.isImmutable(bindValue(table, column, catalog, replacement))) {
+            if (!IndexBinder.isImmutable(bindValue(table, column, createValueContext(catalog, replacement)))) {
                 throw new WharfException(
                         SqlState.INVALID_OBJECT_DEFINITION,
                         "the generation expression of column \"%s\" of table \"%s\" would not be immutable"
@@ -76,10 +73,10 @@ record VirtualColumns(BindContext context) {
             return;
         }
         // ALTER TYPE and ALTER DOMAIN also change a bound expression.
-        if (hasSameFunctions(pastCatalog, catalog)) {
-            return;
-        }
-        List<ColumnDefinition> columns = listChangedColumns(table, pastCatalog, null);
+        List<ColumnDefinition> columns = listChangedColumns(table, pastCatalog, null).stream()
+                .filter(column -> !describeCalledFunctions(table, column, pastCatalog)
+                        .equals(describeCalledFunctions(table, column, catalog)))
+                .toList();
         if (!columns.isEmpty()) {
             throw new WharfException(
                             SqlState.FEATURE_NOT_SUPPORTED,
@@ -89,19 +86,16 @@ record VirtualColumns(BindContext context) {
         }
     }
 
-    /** Returns whether each function name of {@code pastCatalog} has the same overloads, with the same bodies, in {@code catalog}. */
-    private static boolean hasSameFunctions(SchemaCatalog pastCatalog, SchemaCatalog catalog) {
-        ListMultimap<String, FunctionDefinition> functions = FunctionDefinition.indexFunctions(catalog);
-        return FunctionDefinition.indexFunctions(pastCatalog).asMap().entrySet().stream()
-                .allMatch(entry -> collectComparisonKeys(entry.getValue())
-                        .equals(collectComparisonKeys(functions.get(entry.getKey()))));
-    }
-
-    private static Set<List<?>> collectComparisonKeys(Collection<FunctionDefinition> functions) {
-        return functions.stream()
+    /** Returns what determines the results of the functions that {@code column} calls in {@code catalog}, also indirectly. */
+    private static Set<List<?>> describeCalledFunctions(
+            TableDefinition table, ColumnDefinition column, SchemaCatalog catalog) {
+        BindContext valueContext = createValueContext(catalog, null);
+        var _ = tryBindValue(table, column, valueContext);
+        return valueContext.getRelations().listUses().functionIds().stream()
+                .map(id -> (FunctionDefinition) catalog.findRelation(id).orElseThrow())
                 .<List<?>>map(function -> List.of(
                         function.id(),
-                        function.schemaName(),
+                        function.parameters(),
                         function.bodySql(),
                         function.attributes(),
                         function.searchPath(),
@@ -117,37 +111,30 @@ record VirtualColumns(BindContext context) {
                 .filter(column -> column.generation() == ColumnDefinition.Generation.VIRTUAL
                         && ObjectReferences.streamIds(Objects.requireNonNull(column.defaultSql()))
                                 .anyMatch(id -> oldCatalog.findRelation(id).orElse(null) instanceof FunctionDefinition)
-                        && !tryBindValue(table, column, oldCatalog, null)
-                                .equals(tryBindValue(table, column, catalog, replacement)))
+                        && !tryBindValue(table, column, createValueContext(oldCatalog, null))
+                                .equals(tryBindValue(table, column, createValueContext(catalog, replacement))))
                 .toList();
     }
 
     private static Optional<Expression> tryBindValue(
-            TableDefinition table,
-            ColumnDefinition column,
-            SchemaCatalog catalog,
-            @Nullable FunctionDefinition replacement) {
+            TableDefinition table, ColumnDefinition column, BindContext valueContext) {
         try {
-            return Optional.of(bindValue(table, column, catalog, replacement));
+            return Optional.of(bindValue(table, column, valueContext));
         } catch (WharfException error) {
             BindContext.requireDefinitionError(error);
             return Optional.empty();
         }
     }
 
-    /** Uses a new context, so that equal expressions have equal symbols. */
-    private static Expression bindValue(
-            TableDefinition table,
-            ColumnDefinition column,
-            SchemaCatalog catalog,
-            @Nullable FunctionDefinition replacement) {
+    /** Each expression needs a new context, so that equal expressions have equal symbols. */
+    private static BindContext createValueContext(SchemaCatalog catalog, @Nullable FunctionDefinition replacement) {
         BindContext valueContext = Binder.createContext(new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC));
         valueContext.setReplacedFunction(replacement);
+        return valueContext;
+    }
+
+    private static Expression bindValue(TableDefinition table, ColumnDefinition column, BindContext valueContext) {
         return new GeneratedColumns(valueContext, table)
-                .computeValues(
-                        BoundQuery.of(valueContext.createScan(table, false), Field.getColumnNames(table)),
-                        each -> each.equals(column) ? Expressions.TRUE : Expressions.FALSE)
-                .outputs()
-                .get(table.columns().indexOf(column));
+                .computeValue(column, Field.referenceSymbols(valueContext.createSymbols(table.getColumnTypes())));
     }
 }

@@ -1,6 +1,7 @@
 package io.wharf.table.state;
 
 import io.wharf.common.WharfException;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
@@ -18,6 +19,7 @@ import io.wharf.table.proto.TableRead;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.write.SegmentRewriter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,11 +95,7 @@ public final class ChangeValidator {
         for (RelationPrecondition precondition : changes.getPreconditionsList()) {
             long relationId = precondition.getRelationId();
             if (catalog.getDefinitionVersion(relationId) != precondition.getDefinitionVersion()
-                    || (precondition.hasKnownDependents()
-                            && !precondition
-                                    .getKnownDependents()
-                                    .getViewIdsList()
-                                    .containsAll(catalog.listDependentViewIds(relationId)))) {
+                    || (precondition.hasKnownDependents() && hasNewDependent(catalog, precondition))) {
                 return Optional.of(CONCURRENT_SCHEMA_CHANGE);
             }
         }
@@ -108,6 +106,26 @@ public final class ChangeValidator {
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns the dependents for the precondition of an altered relation. A function also lists itself, to declare that the list has its callers. */
+    public static List<Long> listKnownDependentIds(PersistentCatalog catalog, long relationId) {
+        List<Long> ids = new ArrayList<>(catalog.listDependentViewIds(relationId));
+        if (catalog.findRelation(relationId).orElse(null) instanceof FunctionDefinition) {
+            ids.add(relationId);
+            ids.addAll(VirtualCalls.listCallerIds(relationId, catalog));
+        }
+        return ids;
+    }
+
+    private static boolean hasNewDependent(PersistentCatalog catalog, RelationPrecondition precondition) {
+        long relationId = precondition.getRelationId();
+        List<Long> knownIds = precondition.getKnownDependents().getViewIdsList();
+        // A writer of an earlier release lists neither the function nor its callers.
+        return !knownIds.containsAll(
+                knownIds.contains(relationId)
+                        ? listKnownDependentIds(catalog, relationId)
+                        : catalog.listDependentViewIds(relationId));
     }
 
     public static boolean areInputsPresent(TableState table, List<Rewrite.Input> inputs) {

@@ -7,8 +7,10 @@ import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
@@ -40,6 +42,7 @@ import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.state.TableVersion;
+import io.wharf.table.state.VirtualCalls;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -626,6 +629,9 @@ public final class Workspace {
             }
         }
         relationIds.addAll(alteredIds);
+        if (!schemaChanges.isEmpty()) {
+            relationIds.addAll(collectVirtualDependencyIds(alteredIds));
+        }
         Set<Long> readViewIds =
                 Sets.filter(guards.relationIds(), relationId -> base.findTableState(relationId) == null);
         relationIds.addAll(readViewIds);
@@ -639,7 +645,9 @@ public final class Workspace {
                         .setRelationId(relationId)
                         .setDefinitionVersion(definitionVersion);
                 if (alteredIds.contains(relationId)) {
-                    precondition.getKnownDependentsBuilder().addAllViewIds(catalog.listDependentViewIds(relationId));
+                    precondition
+                            .getKnownDependentsBuilder()
+                            .addAllViewIds(ChangeValidator.listKnownDependentIds(catalog, relationId));
                 }
             }
         }
@@ -649,6 +657,22 @@ public final class Workspace {
                     .setChangeCount(base.getTableState(tableId).getChangeCount());
         }
         return changes;
+    }
+
+    /** Returns the ids of the changed tables, of those whose virtual columns call an altered function, and of the functions of all their virtual columns. */
+    private Set<Long> collectVirtualDependencyIds(Set<Long> alteredIds) {
+        SchemaCatalog catalog = view.getCatalog();
+        Set<Long> tableIds = new HashSet<>(stagedTables.keySet());
+        for (long id : alteredIds) {
+            if (catalog.findRelation(id).orElse(null) instanceof FunctionDefinition) {
+                tableIds.addAll(VirtualCalls.listCallerIds(id, catalog));
+            }
+        }
+        Set<Long> ids = new HashSet<>(tableIds);
+        tableIds.stream()
+                .flatMap(id -> catalog.findRelation(id).stream())
+                .forEach(table -> ids.addAll(VirtualCalls.collectFunctionIds(table, catalog)));
+        return ids;
     }
 
     private List<Long> listDependencyIds(RelationDefinition relation) {
