@@ -15,8 +15,10 @@ whether the column is on a nullable side. `Aggregation.rewriteOverGroups` refuse
 That analysis let the NULLs of `lag`, `ROLLUP` and scalar subqueries pass, and no check covered `INSERT` or `UPDATE`. A model-run tester of the fix found that e86d9ad0 then refused each update of such a row with 23502.
 So `TableWriter` now refuses each stored NULL in a column of a `NOT NULL` domain below format version 6, and `CREATE TABLE AS` has no other check.
 
-**Cost.** Until finalization, a bulk write to a table with such a column runs on one node, because its parts have no catalog. A materialized view is still refused if its column may derive from an outer join,
-even if a condition removes the NULLs, since the earlier release could not refresh it otherwise.
+A materialized view keeps the analysis, since the earlier release may refresh it. An input no longer counts as nullable if a `WHERE` or inner join condition of its query level rejects its NULLs.
+
+**Cost.** Until finalization, a bulk write to a table with such a column runs on one node, because its parts have no catalog. A materialized view is still refused if only its data, `HAVING`, a subquery or an enclosing query
+excludes the NULLs. No analysis can accept exactly the views that never have one.
 A view that casts the NULL of an outer join to its domain is accepted: e86d9ad0 accepts that definition too, and reports 23502 for it whichever release has created it.
 
 **Test.** `FormatGateTest.refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks`, and `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization`. `FormatGateTest.refusesAStoredNullInANotNullDomain` and `ReleasedDataTest.acceptsAFilteredDomainOfAnOuterJoinBeforeFinalization` cover the stored values.

@@ -119,6 +119,9 @@ class FormatGateTest {
                 "CREATE MATERIALIZED VIEW nested AS SELECT (SELECT amount FROM t LEFT JOIN amounts ON false)",
                 "CREATE MATERIALIZED VIEW common AS WITH w AS (SELECT amount FROM t LEFT JOIN amounts ON false) TABLE w UNION TABLE w",
                 "CREATE MATERIALIZED VIEW passed AS SELECT item.a FROM t LEFT JOIN amounts ON false, LATERAL (SELECT amount AS a) item",
+                "CREATE MATERIALIZED VIEW absent AS SELECT amount FROM t LEFT JOIN amounts ON false WHERE n > 0 AND (amount > 0 OR amount IS NULL)",
+                "CREATE MATERIALIZED VIEW one_side AS SELECT amount FROM amounts FULL JOIN t ON false WHERE n IS NOT NULL",
+                "CREATE MATERIALIZED VIEW inner_nulls AS SELECT amount FROM t outer_row LEFT JOIN (t LEFT JOIN amounts ON false) ON true WHERE t.n > 0",
                 "CREATE VIEW grouped AS SELECT count_rows(n) FROM t GROUP BY count_rows(n)",
                 "CREATE VIEW shifted AS SELECT count_rows(n + 1) FROM t GROUP BY n + 1",
                 "CREATE VIEW sorted AS SELECT DISTINCT count_rows(n) + 1 FROM t ORDER BY count_rows(n) + 1",
@@ -144,6 +147,9 @@ class FormatGateTest {
                         CREATE TABLE amounts AS SELECT 1::amount;
                         CREATE TABLE preserved AS SELECT amount, s FROM amounts LEFT JOIN t ON false;
                         CREATE MATERIALIZED VIEW totals AS SELECT amount, sum(n), count(*)::amount AS row_count FROM t RIGHT JOIN amounts ON false GROUP BY 1;
+                        CREATE MATERIALIZED VIEW positive AS SELECT amount FROM t LEFT JOIN amounts ON amount = n WHERE n > 0 AND (amount > 0 OR amount IN (-1, -2));
+                        CREATE MATERIALIZED VIEW present AS SELECT amount FROM amounts FULL JOIN t ON amount = n WHERE amount IS NOT NULL;
+                        CREATE MATERIALIZED VIEW matched AS SELECT amount FROM t LEFT JOIN amounts ON amount = t.n JOIN t other ON other.n = amount;
                         CREATE TABLE repeated AS WITH w AS (SELECT amount, s FROM amounts LEFT JOIN t ON false) TABLE w UNION ALL TABLE w;
                         CREATE FUNCTION count_rows(minimum numeric) RETURNS bigint STABLE RETURN (SELECT count(*) FROM t WHERE n > minimum);
                         CREATE VIEW counted AS SELECT count_rows(n) AS of_key, count_rows(max(n)) AS of_aggregate FROM t GROUP BY n;

@@ -4,6 +4,7 @@ import io.wharf.executor.local.runtime.Membership;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.NullPropagation;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import java.util.Collections;
@@ -54,24 +55,9 @@ final class JoinConditions {
     static boolean rejectsNulls(Expression condition, List<Symbol> symbols) {
         Membership membership = Membership.findMembership(condition);
         return membership == null
-                ? yieldsNull(condition, symbols)
+                ? NullPropagation.yieldsNull(condition, symbols)
                 : !membership.negated()
-                        && membership.operands().stream().anyMatch(operand -> yieldsNull(operand, symbols));
-    }
-
-    /** Returns whether {@code expression} is NULL if all of {@code symbols} are. */
-    private static boolean yieldsNull(Expression expression, List<Symbol> symbols) {
-        boolean isStrict = switch (expression) {
-            case Expression.Cast _ -> true;
-            case Expression.Call call -> call.function().strict();
-            case Expression.Comparison(var operator, var _, var _) ->
-                operator != ComparisonOperator.DISTINCT && operator != ComparisonOperator.NOT_DISTINCT;
-            default -> false;
-        };
-        return expression instanceof Expression.Column column
-                ? symbols.contains(column.symbol())
-                : isStrict
-                        && Expressions.getOperands(expression).stream()
-                                .anyMatch(operand -> yieldsNull(operand, symbols));
+                        && membership.operands().stream()
+                                .anyMatch(operand -> NullPropagation.yieldsNull(operand, symbols));
     }
 }

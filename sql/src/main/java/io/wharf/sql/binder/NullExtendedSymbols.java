@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.NullPropagation;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds the symbols of a plan whose values may derive from the NULLs that stand for an absent row. It includes each doubtful one. */
 final class NullExtendedSymbols {
@@ -26,6 +28,11 @@ final class NullExtendedSymbols {
     }
 
     private void visitNode(Plan plan) {
+        visitNode(plan, List.of());
+    }
+
+    /** {@code conditions} hold for each row of {@code plan} that contributes to the result. */
+    private void visitNode(Plan plan, List<Expression> conditions) {
         if (plan instanceof Plan.With with) {
             for (Plan.CommonTable table : with.tables()) {
                 visitNode(table.query());
@@ -34,15 +41,21 @@ final class NullExtendedSymbols {
             visitNode(with.input());
             return;
         }
-        Plans.getInputs(plan).forEach(this::visitNode);
+        List<Expression> inputConditions = switch (plan) {
+            case Plan.Filter filter -> addCondition(conditions, filter.condition());
+            case Plan.Join join ->
+                join.kind() == Plan.JoinKind.INNER ? addCondition(conditions, join.condition()) : conditions;
+            default -> List.of();
+        };
+        Plans.getInputs(plan).forEach(input -> visitNode(input, inputConditions));
         switch (plan) {
             case Plan.TableScan _, Plan.PassThrough _ -> {}
             case Plan.Join join -> {
                 if (join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL) {
-                    symbols.addAll(join.left().outputs());
+                    addNullableInput(join.left(), conditions);
                 }
                 if (join.kind() == Plan.JoinKind.LEFT || join.kind() == Plan.JoinKind.FULL) {
-                    symbols.addAll(join.right().outputs());
+                    addNullableInput(join.right(), conditions);
                 }
             }
             case Plan.Project project ->
@@ -66,6 +79,29 @@ final class NullExtendedSymbols {
             }
             case Plan.CommonTableScan _, Plan.InputRelation _ -> symbols.addAll(plan.outputs());
         }
+    }
+
+    private static List<Expression> addCondition(List<Expression> conditions, Expression condition) {
+        return Stream.concat(conditions.stream(), Stream.of(condition)).toList();
+    }
+
+    private void addNullableInput(Plan input, List<Expression> conditions) {
+        if (conditions.stream().noneMatch(condition -> rejectsNulls(condition, input.outputs()))) {
+            symbols.addAll(input.outputs());
+        }
+    }
+
+    private static boolean rejectsNulls(Expression condition, List<Symbol> nullSymbols) {
+        return switch (condition) {
+            case Expression.And(List<Expression> operands) ->
+                operands.stream().anyMatch(operand -> rejectsNulls(operand, nullSymbols));
+            case Expression.Or(List<Expression> operands) ->
+                operands.stream().allMatch(operand -> rejectsNulls(operand, nullSymbols));
+            case Expression.Not(Expression.IsNull(Expression operand)) ->
+                NullPropagation.yieldsNull(operand, nullSymbols);
+            case Expression.InList(Expression operand, var _) -> NullPropagation.yieldsNull(operand, nullSymbols);
+            default -> NullPropagation.yieldsNull(condition, nullSymbols);
+        };
     }
 
     private boolean mayBeExtended(Expression expression) {
