@@ -8,8 +8,11 @@
 
 **Fix.** A `regtype` literal stores the type's id, in the form that earlier releases already read, and so depends on the type. A `RETURN` body depends on the table of a `regclass` literal, as a view does. A default or check stores it with its schema.
 
-**Open.** That qualified name was the attempt for defaults and checks. It ends the dependence on the search path, but a rename still makes each write 42P01, and a dump can create the table before the one that it names. These texts have no list of dependencies, and no release reads a table's id in a literal.
+The qualified name alone still made each write 42P01 after a rename, and a dump could create the table before the one that it names. No release reads a table's id in a literal, so a rename or move now edits
+the defaults and checks of tables and domains in the same commit. `pg_depend` lists the literals, which orders the dump.
 
-**Cost.** Definitions of earlier releases keep their names until they are created again.
+**Cost.** Definitions of earlier releases keep their unqualified names until they are created again. Such a rename is DDL on the edited tables too. The literal still holds a name: it does not prevent `DROP TABLE`, and
+the default of a function's parameter, a restored definition, and one that commits concurrently with the rename keep the former name.
 
-**Test.** `StoredDefinitionTest.regtypeLiteralKeepsItsType`, `regclassLiteralOfAReturnBodyKeepsItsTable` and `regclassLiteralOfADefaultIgnoresTheSearchPath`; `DumpTest.objectLiteralsKeepTheirObjects`, and `regclassLiteralOfADefaultFollowsItsTable`, which is expected to fail.
+**Test.** `StoredDefinitionTest.regtypeLiteralKeepsItsType`, `regclassLiteralOfAReturnBodyKeepsItsTable`, `regclassLiteralOfADefaultIgnoresTheSearchPath` and `regclassLiteralsOfDefaultsAndChecksFollowTheirTable`;
+`DumpTest.objectLiteralsKeepTheirObjects` and `regclassLiteralOfADefaultFollowsItsTable`.

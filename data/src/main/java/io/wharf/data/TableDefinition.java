@@ -209,6 +209,23 @@ public record TableDefinition(
                 variant);
     }
 
+    public TableDefinition withChecks(List<CheckConstraint> newChecks) {
+        return new TableDefinition(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                newChecks,
+                identities,
+                keyName,
+                indexes,
+                comments,
+                foreignKeys,
+                variant);
+    }
+
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
         return new TableDefinition(
                 id,

@@ -2,7 +2,10 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views, generated columns and other stored definitions after DDL on the objects that they name. */
 class StoredDefinitionTest extends EngineTestBase {
@@ -72,6 +75,168 @@ class StoredDefinitionTest extends EngineTestBase {
                 .containsExactly("low", "low");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT prices.net, (SELECT max(net) FROM sibling.prices WHERE sibling.prices.net > public.prices.net) FROM prices",
+                "SELECT prices.net * 2, (SELECT max(net) FROM sibling.prices WHERE prices.net > public.prices.net) FROM public.prices",
+                "SELECT (SELECT max(net) FROM costs AS prices WHERE prices.net > public.prices.net), prices.* FROM prices",
+                "WITH prices AS (TABLE costs) SELECT (SELECT max(net) FROM prices WHERE net > public.prices.net) FROM public.prices",
+                "SELECT to_jsonb(prices), (SELECT to_jsonb(prices.*) FROM sibling.prices WHERE net > public.prices.net) AS other FROM prices",
+                "SELECT public.prices.net + sibling.prices.net FROM prices, sibling.prices UNION ALL TABLE prices",
+                "SELECT prices.net, (SELECT max(net) FROM sibling.prices WHERE net > public.prices.net) FROM prices GROUP BY prices.net ORDER BY prices.net",
+                "SELECT public.prices.net, 'moved.prices.' AS note FROM prices",
+                "WITH RECURSIVE steps (step) AS (VALUES (1) UNION SELECT 2 FROM steps) SELECT rank() OVER (ORDER BY public.prices.net), step FROM public.prices, steps WHERE random() < 2 AND 'a'::bytea <> ''"
+            })
+    void viewTextKeepsItsReferencesAfterDdl(String querySql) {
+        local.execute("""
+                CREATE SCHEMA moved; CREATE SCHEMA sibling; CREATE TABLE costs AS SELECT 7 AS net;
+                CREATE TABLE prices AS SELECT 3 AS net; CREATE TABLE sibling.prices AS SELECT 5 AS net;
+                CREATE VIEW original AS\s""" + querySql);
+        for (String ddl : List.of(
+                "ALTER TABLE prices SET SCHEMA moved",
+                "ALTER TABLE sibling.prices RENAME net TO gross",
+                "ALTER TABLE moved.prices RENAME TO fees")) {
+            local.execute(ddl);
+            assertThat(local.query(local.queryValue("SELECT pg_get_viewdef('original')")))
+                    .as(ddl)
+                    .containsExactlyInAnyOrderElementsOf(local.query("TABLE original"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "EXISTS (SELECT FROM costs WHERE costs.net > public.prices.net)",
+                "EXISTS (SELECT FROM public.costs AS prices WHERE prices.net > public.prices.net)",
+                "EXISTS (SELECT FROM sibling.prices WHERE sibling.prices.net > public.prices.net)",
+                "EXISTS (SELECT FROM sibling.prices, costs WHERE prices.net > public.prices.net)",
+                "EXISTS (SELECT FROM prices AS other WHERE other.net > public.prices.net)",
+                "EXISTS (SELECT FROM (SELECT 5 AS net) AS prices WHERE prices.net > public.prices.net)"
+            })
+    void policyTextKeepsItsReferencesAfterDdl(String conditionSql) {
+        local.execute("""
+                CREATE SCHEMA moved; CREATE SCHEMA sibling; CREATE TABLE costs AS SELECT 7 AS net;
+                CREATE TABLE prices (net int); INSERT INTO prices VALUES (3), (9); CREATE TABLE sibling.prices AS SELECT 5 AS net;
+                CREATE POLICY cheap ON prices USING (%s); SET search_path = ''""".formatted(conditionSql));
+        for (String ddl : List.of(
+                "ALTER TABLE public.prices ADD note text",
+                "ALTER TABLE public.prices SET SCHEMA moved",
+                "ALTER TABLE sibling.prices RENAME TO rates",
+                "ALTER TABLE moved.prices RENAME TO fees")) {
+            local.execute(ddl);
+            assertThat(
+                            local.query(
+                                    local.queryValue(
+                                            "SELECT format('SELECT net FROM %I.%I WHERE %s', schemaname, tablename, qual) FROM pg_policies")))
+                    .as(ddl)
+                    .containsExactly("3");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE items ADD result int GENERATED ALWAYS AS (reduce(id)) VIRTUAL",
+                "ALTER TABLE items ADD result int GENERATED ALWAYS AS (call_reduce(id)) VIRTUAL",
+                "ALTER TABLE items ADD result int GENERATED ALWAYS AS (return_reduce(id)) VIRTUAL",
+                "ALTER TABLE items ALTER shifted SET EXPRESSION AS (call_reduce(id))",
+                "CREATE OR REPLACE FUNCTION shift(a int) RETURNS int IMMUTABLE RETURN reduce(a) + 1",
+                "CREATE OR REPLACE FUNCTION shift(a int) RETURNS int IMMUTABLE RETURN reduce(a)",
+                "RESTORE TABLE items TO VERSION AS OF %s",
+                "DROP TABLE items; CREATE TABLE items CLONE archive FOR VERSION AS OF %s",
+                "DROP TABLE items; CREATE TABLE items (id int, result int GENERATED ALWAYS AS (call_reduce(id))); INSERT INTO items VALUES (17)"
+            })
+    void newVirtualColumnConflictsWithAReplacement(String ddl) {
+        local.execute(REPLACE_SQL + "a % 10");
+        local.execute("""
+                CREATE FUNCTION call_reduce(a int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT REDUCE(a)';
+                CREATE FUNCTION return_reduce(a int) RETURNS int IMMUTABLE RETURN call_reduce(a)""");
+        for (TestSession open : List.of(local, remote)) {
+            for (boolean replacesFirst : List.of(true, false)) {
+                local.execute("DROP TABLE IF EXISTS items, archive;" + REPLACE_SQL + "a % 10");
+                local.execute("""
+                        CREATE OR REPLACE FUNCTION shift(a int) RETURNS int IMMUTABLE RETURN a % 10;
+                        CREATE TABLE items (id int, shifted int GENERATED ALWAYS AS (shift(id)), past int GENERATED ALWAYS AS (call_reduce(id)));
+                        INSERT INTO items VALUES (17); CREATE TABLE archive CLONE items""");
+                String callerSql = ddl.formatted(local.queryValue("SELECT current_version FROM wharf_history"));
+                local.execute("ALTER TABLE items DROP past; ALTER TABLE archive DROP past, DROP shifted");
+                String replacementSql = REPLACE_SQL + "a % 5";
+                open.execute("BEGIN;" + (replacesFirst ? replacementSql : callerSql));
+                (open == local ? remote : local).execute(replacesFirst ? callerSql : replacementSql);
+                open.expectError("COMMIT", "40001");
+            }
+        }
+    }
+
+    @Test
+    void replacementDoesNotConflictWithOtherDdlOrStoredColumns() {
+        createVirtualColumn();
+        local.execute("CREATE FUNCTION negate(a int) RETURNS int IMMUTABLE RETURN -a");
+        remote.execute("BEGIN;" + REPLACE_SQL + "a % 5");
+        local.execute("""
+                CREATE TABLE others (id int, negated int GENERATED ALWAYS AS (negate(id)), kept int GENERATED ALWAYS AS (reduce(id)) STORED);
+                CREATE VIEW reduced AS SELECT reduce(1); CREATE OR REPLACE FUNCTION negate(a int) RETURNS int IMMUTABLE RETURN -a - 1""");
+        remote.execute("COMMIT");
+        assertThat(local.query("TABLE items")).containsExactly("17|2|2|7");
+    }
+
+    @Test
+    void concurrentDdlOutsideBlocksKeepsVirtualValuesCurrent() throws Exception {
+        local.execute(REPLACE_SQL + "a");
+        local.execute("CREATE TABLE items AS SELECT 17 AS id");
+        for (int divisor = 2; divisor < 12; divisor++) {
+            List<String> statements = List.of(
+                    REPLACE_SQL + "a + " + divisor,
+                    "ALTER TABLE items ADD result int GENERATED ALWAYS AS (reduce(id))");
+            runConcurrently(2, index -> List.of(local, remote).get(index).execute(statements.get(index)));
+            assertThat(local.queryValue("SELECT result - reduce(id) FROM items"))
+                    .isEqualTo("0");
+            local.execute("ALTER TABLE items DROP result");
+        }
+    }
+
+    @Test
+    void pastVirtualValuesOfAReplacedParameterDefaultAreNotRestored() {
+        String functionSql =
+                "CREATE OR REPLACE FUNCTION shift(a int, b int DEFAULT %d) RETURNS int IMMUTABLE RETURN a + b";
+        local.execute(functionSql.formatted(1));
+        local.execute(
+                "CREATE TABLE items (id int, shifted int GENERATED ALWAYS AS (shift(id))); INSERT INTO items VALUES (1)");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute(functionSql.formatted(2));
+        local.expectError("RESTORE TABLE items TO VERSION AS OF " + version, "0A000");
+    }
+
+    @Test
+    void pastVirtualValuesAreRestoredAfterAddValueAndChangesOfOtherFunctions() {
+        local.execute(REPLACE_SQL + "a % 10");
+        local.execute("""
+                CREATE TYPE priority AS ENUM ('low', 'high'); CREATE FUNCTION get_one() RETURNS int RETURN 1;
+                CREATE FUNCTION is_urgent(priority) RETURNS boolean IMMUTABLE RETURN $1 > 'low';
+                CREATE TABLE tickets (id int, severity priority, urgent boolean GENERATED ALWAYS AS (is_urgent(severity)) VIRTUAL,
+                    kept int GENERATED ALWAYS AS (reduce(id)) STORED);
+                INSERT INTO tickets VALUES (17, 'high')""");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("ALTER TYPE priority ADD VALUE 'critical'");
+        local.execute(
+                "DELETE FROM tickets; DROP FUNCTION get_one; CREATE FUNCTION is_urgent(int) RETURNS boolean RETURN true");
+        local.execute(REPLACE_SQL + "a % 5");
+        local.execute("RESTORE TABLE tickets TO VERSION AS OF " + version);
+        local.execute("CREATE TABLE copies CLONE tickets FOR VERSION AS OF " + version);
+        assertThat(local.query("TABLE tickets UNION ALL TABLE copies"))
+                .containsExactly("17|high|true|7", "17|high|true|7");
+    }
+
+    @Test
+    void returnBodyKeepsItsQualifiedColumnsAfterSetSchema() {
+        local.execute("""
+                CREATE SCHEMA moved; CREATE SCHEMA sibling; CREATE TABLE prices AS SELECT 3 AS net; CREATE TABLE sibling.prices AS SELECT 5 AS net;
+                CREATE FUNCTION get_margin() RETURNS int RETURN (SELECT sibling.prices.net - public.prices.net FROM prices, sibling.prices);
+                ALTER TABLE prices SET SCHEMA moved; ALTER TABLE sibling.prices SET SCHEMA public""");
+        assertThat(local.queryValue("SELECT get_margin()")).isEqualTo("2");
+    }
+
     @Test
     void regtypeLiteralKeepsItsType() {
         local.execute("""
@@ -105,6 +270,23 @@ class StoredDefinitionTest extends EngineTestBase {
                 SET search_path = other, public; INSERT INTO changes DEFAULT VALUES""");
         assertThat(local.queryValue("SELECT table_oid::oid::regclass::text FROM changes"))
                 .isEqualTo("public.facts");
+    }
+
+    @Test
+    void regclassLiteralsOfDefaultsAndChecksFollowTheirTable() {
+        local.execute("CREATE ROLE fact_owner");
+        local.execute("""
+                CREATE TABLE facts (id int); CREATE SCHEMA other AUTHORIZATION fact_owner; ALTER TABLE facts OWNER TO fact_owner;
+                GRANT CREATE ON SCHEMA public TO fact_owner;
+                ALTER TABLE facts ALTER id SET DEFAULT 'facts'::regclass::int;
+                CREATE DOMAIN fact_oid AS bigint DEFAULT 'facts'::regclass::bigint CHECK (VALUE = 'facts'::regclass::bigint);
+                CREATE TABLE changes (id serial, table_oid bigint DEFAULT CAST('facts' AS regclass)::bigint CHECK (table_oid = 'facts'::regclass::bigint),
+                    domain_oid fact_oid, note text DEFAULT 'public.facts') PARTITION BY LIST (id);
+                CREATE TABLE all_changes PARTITION OF changes DEFAULT;
+                SET ROLE fact_owner; ALTER TABLE facts RENAME TO "it's"; ALTER TABLE "it's" SET SCHEMA other; RESET ROLE;
+                CREATE TABLE facts (id int); INSERT INTO all_changes DEFAULT VALUES; INSERT INTO other."it's" DEFAULT VALUES""");
+        assertThat(local.query("""
+                        SELECT table_oid::oid::regclass::text, domain_oid = table_oid, fact.id = table_oid, note FROM changes, other."it's" AS fact""")).containsExactly("other.\"it's\"|true|true|public.facts");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.wharf.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.bench.harness.PostgresServer;
@@ -326,7 +327,6 @@ class DumpTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "relation \"public.facts\" does not exist")
     void regclassLiteralOfADefaultFollowsItsTable() {
         assertRestoredAnswer(
                 """
@@ -346,7 +346,6 @@ class DumpTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "lost correlation")
     void viewKeepsItsCorrelationAfterSetSchema() {
         assertRestoredAnswer("""
                 CREATE SCHEMA moved; CREATE SCHEMA sibling;
@@ -357,7 +356,6 @@ class DumpTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "virtual column and direct call.*\"1\\|11")
     void virtualColumnFollowsAConcurrentlyReplacedFunction() throws SQLException {
         Target target = wharfSource.createDatabase();
         target.runClient(
@@ -370,10 +368,12 @@ class DumpTest {
         try (Connection connection =
                 DriverManager.getConnection(url, environment.get("PGUSER"), environment.get("PGPASSWORD"))) {
             connection.setAutoCommit(false);
-            TestCluster.executeSql(
-                    connection, "CREATE OR REPLACE FUNCTION add_offset(int) RETURNS int IMMUTABLE RETURN $1 + 10");
+            String replacementSql = "CREATE OR REPLACE FUNCTION add_offset(int) RETURNS int IMMUTABLE RETURN $1 + 10";
+            TestCluster.executeSql(connection, replacementSql);
             target.runClient(
                     "psql", "-Xc", "ALTER TABLE items ADD total int GENERATED ALWAYS AS (add_offset(id)) VIRTUAL");
+            assertThatThrownBy(connection::commit).hasFieldOrPropertyWithValue("SQLState", "40001");
+            TestCluster.executeSql(connection, replacementSql);
             connection.commit();
         }
         assertThat(target.runClient("psql", "-XAtc", "SELECT total, add_offset(id) FROM items"))

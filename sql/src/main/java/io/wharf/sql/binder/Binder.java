@@ -153,7 +153,8 @@ public final class Binder {
                         .completeCommand(
                                 syntax instanceof SchemaSyntax.AddPartition
                                         ? command
-                                        : new PartitionChanges(context).completeCommand(command))
+                                        : TableLiterals.completeCommand(
+                                                context, new PartitionChanges(context).completeCommand(command)))
                 : command;
     }
 

@@ -274,10 +274,7 @@ final class CatalogCalls {
                     .filter(relation -> !(relation instanceof SequenceDefinition)
                             && !SystemCatalog.isSystemSchema(relation.schemaName())
                             && !SystemCatalog.isTemporarySchema(relation.schemaName()))
-                    .ifPresent(relation -> literals.recordValue(
-                            offset,
-                            ViewDependencies.formatName(
-                                    new QualifiedName(List.of(relation.schemaName(), relation.name()), offset))));
+                    .ifPresent(relation -> literals.recordValue(offset, TableLiterals.formatLiteral(relation)));
         }
     }
 

@@ -16,6 +16,7 @@ import io.wharf.data.TypeDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.FunctionBodies;
+import io.wharf.sql.binder.TableLiterals;
 import io.wharf.sql.binder.ViewTexts;
 import io.wharf.sql.parser.SequenceReferences;
 import java.time.ZoneOffset;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of {@code pg_depend}. As in PostgreSQL, a dependency on a system object is not listed. */
 final class DependencyRows {
@@ -59,9 +61,13 @@ final class DependencyRows {
                         getRelationAddress(object),
                         NORMAL));
         switch (relation) {
-            case TypeDefinition type ->
-                type.columns()
-                        .forEach(base -> addSequences(getRelationAddress(type), SequenceReferences.listIds(base)));
+            case TypeDefinition type -> {
+                for (ColumnDefinition base : type.columns()) {
+                    addSequences(getRelationAddress(type), SequenceReferences.listIds(base));
+                    addLiterals(getRelationAddress(type), base.defaultSql());
+                }
+                type.checks().forEach(check -> addLiterals(getRelationAddress(type), check.sql()));
+            }
             case FunctionDefinition function -> {
                 addSequences(getRelationAddress(function), SequenceReferences.listIds(function));
                 FunctionBodies.findResolution(function, new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC))
@@ -137,6 +143,7 @@ final class DependencyRows {
         }
         if (isSerial || column.defaultSql() != null) {
             addRow(getDefaultAddress(table, column), address, AUTOMATIC);
+            addLiterals(getDefaultAddress(table, column), column.defaultSql());
         }
         if (identity != null) {
             SequenceDefinition sequence = RelationIndex.of(catalog).getSequence(table, identity);
@@ -158,8 +165,16 @@ final class DependencyRows {
                 .forEach(sequence -> addRow(dependent, getRelationAddress(sequence), NORMAL));
     }
 
+    private void addLiterals(ObjectAddress dependent, @Nullable String sql) {
+        if (sql != null) {
+            TableLiterals.listRelations(sql, catalog)
+                    .forEach(relation -> addRow(dependent, getRelationAddress(relation), NORMAL));
+        }
+    }
+
     private void addCheck(TableDefinition table, CheckConstraint check) {
         ObjectAddress constraint = new ObjectAddress("pg_constraint", oids.getCheckOid(table, check), 0);
+        addLiterals(constraint, check.sql());
         for (int columnId : check.columnIds()) {
             addRow(constraint, getColumnAddress(table, columnId), AUTOMATIC);
             addRow(constraint, getColumnAddress(table, columnId), NORMAL);
