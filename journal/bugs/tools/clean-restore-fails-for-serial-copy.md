@@ -16,8 +16,11 @@ The sequence now remains as a stored one on the same counter, and `setval` count
 **Failed attempt.** That sequence got a new counter above the reserved values. A model-run review showed that it repeated the ids of inserts between the DDL and its commit: 1,001 rows had 532 ids.
 A conflict with those inserts would not cover direct calls of `nextval`, so the attempt was undone. No release has it.
 
-A model-run tester of the fix found a new refusal: once the original's default is set again, the unused sequence of a former copy makes `setval` 0A000. Neither stored sequence is then known to be the original.
-No fix was tried; `SequenceKnownIssuesTest.setsASequenceThatOnlyAFormerCopyShares` is expected to fail.
+**Rejected without a trial.** The source's stored sequence could keep its counter if the copy were checked against the sequence's owning table. After `OWNED BY NONE`, and on each node of an earlier release, nothing would check it,
+so a [revoked role could exhaust the sequence](../access-control/revoked-role-advances-serial.md) again.
 
-**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; `SequenceTest.sequenceOfASharedCounterOutlastsItsDefault` and `sequenceThatIsSharedByAGrantIsDroppedWithItsDefault`.
+**Third fix.** A model-run tester of the second found a new refusal: once the original's default was set again, the unused sequence of a former copy made `setval` 0A000. Neither stored sequence is then known to be the original.
+So one that a definition uses now counts as the original, and the unused ones follow its `setval`. If no definition uses either, both still refuse it, because each may serve direct calls of `nextval`.
+
+**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; `SequenceTest.sequenceOfASharedCounterOutlastsItsDefault`, `setsASequenceThatOnlyAFormerCopyShares` and `sequenceThatIsSharedByAGrantIsDroppedWithItsDefault`.
 `QueryKnownIssuesTest.sequenceThatAGranteesCopySharesOutlastsItsDefault` is expected to fail.

@@ -16,4 +16,14 @@ But the restored clone [repeated its own ids](dump-ties-clone-to-source.md) afte
 **Failed attempt for identity columns.** The catalog showed a clone's identity as a default on the source's sequence. The restored tables generated distinct values on both servers. But the restored clone accepted explicit values despite `GENERATED ALWAYS`,
 and each client saw `is_identity = 'NO'` for a column that refuses them. That affects each such clone, so it was reverted. The locks cannot limit it to dumps, since `pg_dump` classifies the sequences before it locks.
 
-**Test.** `DumpTest.cloneStillSharesTheValuesOfItsSource` is expected to fail; `copyWithADefaultOnTheSequenceOfItsSourceStillSharesItsValues` covers the workaround.
+**Why no dump keeps both properties.** The copies must generate distinct values, and a reset of one must not affect the other. A dump restores into PostgreSQL too, so it has only these forms:
+
+| Form | Loses |
+|---|---|
+| One sequence, whoever owns it | A restart or `setval` for one table applies to both. An identity column cannot have this form |
+| Two sequences with overlapping values | Distinct values. This is today's form, and that of 13aa3cd3, whose dump also sets each sequence to the same position |
+| Two sequences with disjoint values, by their bounds or increments | The source's own definition: each copy takes a part of its range, or changes its `INCREMENT`. `pg_dump` reads the same catalog as other clients, so they would all see options that the live sequence does not have |
+
+Sharing that a restart ends has no form in PostgreSQL's DDL.
+
+**Test.** `DumpTest.cloneStillSharesTheValuesOfItsSource` and `likeCopyStillSharesTheValuesOfItsSource` are expected to fail; `copyWithADefaultOnTheSequenceOfItsSourceStillSharesItsValues` covers the workaround.

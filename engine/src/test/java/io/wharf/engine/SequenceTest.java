@@ -146,6 +146,16 @@ class SequenceTest extends AccessTestBase {
         assertThat(local.queryValue(INSERT)).isEqualTo("101");
     }
 
+    @Test
+    void setsASequenceThatOnlyAFormerCopyShares() {
+        local.execute("""
+                CREATE TABLE items (id serial); CREATE TABLE copied (LIKE items INCLUDING ALL); ALTER TABLE copied ALTER id DROP DEFAULT;
+                ALTER TABLE items ALTER id SET DEFAULT nextval('items_id_seq')""");
+        local.expectError("SELECT setval('copied_id_seq', 1)", "0A000");
+        local.execute("SELECT setval('items_id_seq', 100)");
+        assertThat(local.queryValue(INSERT)).isEqualTo("101");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"items", "copied"})
     void sequenceThatIsSharedByAGrantIsDroppedWithItsDefault(String tableName) {
