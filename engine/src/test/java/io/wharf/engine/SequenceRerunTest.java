@@ -222,6 +222,23 @@ class SequenceRerunTest extends EngineTestBase {
                 .containsExactly("1000|1000", "1001|1001", "1002|1002");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', quoteCharacter = '"', textBlock = """
+            SELECT DISTINCT ON (score) player, nextval('versions') FROM scores ORDER BY score # c|1 b|2 a|3
+            SELECT DISTINCT ON (score / 20) player, nextval('versions'), lastval() FROM scores ORDER BY score / 20, score # c|1|1 b|2|2
+            SELECT player, nextval('versions') FROM scores ORDER BY player::tier # c|1 a|2 b|3
+            SELECT * FROM (SELECT player, nextval('versions') FROM scores ORDER BY score) s ORDER BY player # a|3 b|2 c|1
+            SELECT * FROM (SELECT player, nextval('versions') FROM (TABLE scores ORDER BY score) s) n ORDER BY player # a|3 b|2 c|1
+            SELECT player, nextval('versions') FROM (TABLE scores ORDER BY score) s ORDER BY player # a|1 b|2 c|3
+            """)
+    void nextvalFollowsTheOrderOfItsOwnQuery(String sql, String expectedRows) {
+        local.execute("CREATE TYPE tier AS ENUM ('c', 'a', 'b')");
+        for (String localExecutorMode : List.of("on", "off")) {
+            local.execute("ALTER SEQUENCE versions RESTART; SET enable_local_executor = " + localExecutorMode);
+            assertThat(String.join(" ", local.query(sql))).isEqualTo(expectedRows);
+        }
+    }
+
     @Test
     void upsertOnAUniqueIndexReadsTheValueOfItsOwnRow() {
         local.execute("INSERT INTO customers (email) VALUES ('b')");

@@ -31,12 +31,13 @@ class SequenceKnownIssuesTest {
 
     @Test
     @KnownIssue(failurePattern = "rows whose value is out of order")
-    void nextvalFollowsTheOrderOfDistinctOn() throws SQLException {
+    void nextvalInACorrelatedSubqueryFollowsTheOuterOrder() throws SQLException {
         cluster.executeSql(NODE_ID, """
-                CREATE SEQUENCE numbers;
-                CREATE TABLE numbered AS SELECT DISTINCT ON (-id) -id AS key, nextval('numbers') FROM generate_series(1, 3) id ORDER BY -id""");
+                CREATE SEQUENCE numbers; CREATE TABLE items AS SELECT generate_series(1, 30) AS id;
+                CREATE TABLE numbered AS SELECT id, (SELECT nextval('numbers') FROM items other WHERE other.id = items.id ORDER BY -id LIMIT 1)
+                FROM items ORDER BY id""");
 
-        assertThat(cluster.queryLong(NODE_ID, "SELECT count(*) FROM numbered WHERE nextval <> key + 4"))
+        assertThat(cluster.queryLong(NODE_ID, "SELECT count(*) FROM numbered WHERE nextval <> id"))
                 .as("rows whose value is out of order")
                 .isZero();
     }
@@ -63,16 +64,5 @@ class SequenceKnownIssuesTest {
                         "SELECT count(*) FROM ranking a JOIN ranking b ON a.player = 1 AND b.position < a.position"))
                 .as("rows whose position is out of order")
                 .isZero();
-    }
-
-    @Test
-    @KnownIssue(failurePattern = "whose values a copy or the source of its table shares")
-    void setsASequenceThatOnlyAFormerCopyShares() throws SQLException {
-        cluster.executeSql(NODE_ID, """
-                CREATE TABLE orders (id serial); CREATE TABLE staged (LIKE orders INCLUDING ALL); ALTER TABLE staged ALTER id DROP DEFAULT;
-                ALTER TABLE orders ALTER id SET DEFAULT nextval('orders_id_seq')""");
-
-        assertThat(cluster.queryLong(NODE_ID, "SELECT setval('orders_id_seq', 100)"))
-                .isEqualTo(100);
     }
 }

@@ -74,14 +74,12 @@ public final class PhysicalPlanner implements QueryExecutor {
     }
 
     private PreparedQuery prepareBatchQuery(Plan original) {
-        Plan plan = SideEffectColumns.applyLimitsFirst(
-                NullComparisons.simplifyConditions(RowByRowQuery.postponeChanges(original)));
+        Plan plan = SideEffectColumns.applyLimitsFirst(NullComparisons.simplifyConditions(original));
         return createQuery(plan, keyJoins == null ? null : keyJoins.compileKeyJoin(plan, withoutColumnCache(general)));
     }
 
     @Override
-    public PreparedQuery prepareBulkQuery(Plan original) {
-        Plan plan = RowByRowQuery.postponeChanges(original);
+    public PreparedQuery prepareBulkQuery(Plan plan) {
         return RowByRowQuery.needsRowOrder(plan)
                 ? prepareQuery(plan)
                 : createQuery(plan, keyJoins == null ? null : keyJoins.compilePageScan(plan, this));

@@ -9,6 +9,7 @@ import io.wharf.executor.explain.PlanText;
 import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SettingAccess;
 import java.util.List;
 import java.util.function.Function;
 
@@ -28,19 +29,6 @@ public final class RowByRowQuery implements PreparedQuery {
 
     public static boolean needsRowOrder(Plan plan) {
         return SettingAccess.needsRowOrder(plan);
-    }
-
-    /** Returns {@code plan}, which needs no row order, with the nextval calls of each select list above its ORDER BY. */
-    public static Plan postponeChanges(Plan plan) {
-        return SettingAccess.CHANGE.occursIn(plan)
-                ? Plans.rewrite(
-                        plan,
-                        node -> node instanceof Plan.Sort sort
-                                        && !RowSourceCompiler.listPostponedChanges(sort)
-                                                .isEmpty()
-                                ? RowSourceCompiler.postponeChanges(sort)
-                                : node)
-                : plan;
     }
 
     /** Returns whether {@code rowPlan}, the actions of the write {@code changes}, must see one source row after the other. */

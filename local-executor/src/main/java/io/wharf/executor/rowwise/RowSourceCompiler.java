@@ -12,13 +12,13 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fallibility;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SettingAccess;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,7 +78,6 @@ final class RowSourceCompiler {
             case Plan.Filter filter -> compileFilter(filter, interleavesInput);
             case Plan.SecurityBarrier barrier -> compileNode(barrier.input(), isInterleaved);
             case Plan.Limit limit -> compileLimit(limit, isInterleaved);
-            case Plan.Sort sort -> compileNode(postponeChanges(sort), isInterleaved);
             case Plan.Join join -> compileJoin(join, interleavesInput);
             case Plan.Window window when onlyNumbersRows(window) -> compileRowNumber(window, isInterleaved);
             case Plan.With with -> compileWith(with, isInterleaved);
@@ -116,7 +115,6 @@ final class RowSourceCompiler {
                         && (SettingAccess.CHANGE.occursIn(set) || hasRowInput.getAsBoolean());
             case Plan.Join join ->
                 join.lateral() && (SettingAccess.CHANGE.occursIn(join.right()) || hasRowInput.getAsBoolean());
-            case Plan.Sort sort -> !listPostponedChanges(sort).isEmpty();
             case Plan.Window window -> onlyNumbersRows(window) && hasRowInput.getAsBoolean();
             case Plan.With with ->
                 hasRowInput.getAsBoolean()
@@ -264,35 +262,6 @@ final class RowSourceCompiler {
             }
             return needsRows.get();
         };
-    }
-
-    /** PostgreSQL evaluates a volatile output that is no sort key after the sort. */
-    static List<Plan.Assignment> listPostponedChanges(Plan.Sort sort) {
-        Set<Symbol> keys = Plans.getReferencedSymbols(sort);
-        return sort.input() instanceof Plan.Project project && SettingAccess.CHANGE.occursInNode(project)
-                ? project.assignments().stream()
-                        .filter(assignment -> !keys.contains(assignment.symbol())
-                                && (SettingAccess.CHANGE.occursIn(assignment.expression())
-                                        || SettingAccess.readsCurrentValue(assignment.expression())))
-                        .toList()
-                : List.of();
-    }
-
-    static Plan postponeChanges(Plan.Sort sort) {
-        Plan.Project project = (Plan.Project) sort.input();
-        List<Plan.Assignment> postponed = listPostponedChanges(sort);
-        Set<Plan.Assignment> sorted = new LinkedHashSet<>(project.assignments());
-        postponed.forEach(sorted::remove);
-        Set<Symbol> operands = Plans.getReferencedSymbols(new Plan.Project(project.input(), postponed));
-        sorted.addAll(Plans.passSymbols(
-                project.input().outputs().stream().filter(operands::contains).toList()));
-        return new Plan.Project(
-                new Plan.Sort(new Plan.Project(project.input(), List.copyOf(sorted)), sort.keys()),
-                project.assignments().stream()
-                        .map(assignment -> postponed.contains(assignment)
-                                ? assignment
-                                : new Plan.Assignment(assignment.symbol(), new Expression.Column(assignment.symbol())))
-                        .toList());
     }
 
     private RowSource compileJoin(Plan.Join join, boolean isInterleaved) {

@@ -84,6 +84,11 @@ final class Projection {
         return symbol;
     }
 
+    /** Returns whether {@link #build} adds a node to the input. */
+    boolean computesValues() {
+        return computesValues;
+    }
+
     /** Returns a plan that has at least the collected symbols. */
     Plan build() {
         return computesValues ? new Plan.Project(input, List.copyOf(assignments)) : input;

@@ -235,7 +235,8 @@ final class SelectList {
         List<Expression> columns = unordered.projectTypedOutputs(projection);
         IntFunction<Symbol> symbolAt = index -> ((Expression.Column) columns.get(index)).symbol();
         List<SortKey> sortKeys = createSortKeys(symbolAt);
-        Plan plan = projection.build();
+        PostponedCalls postponed = findPostponedCalls(projection, symbolAt);
+        Plan plan = postponed == null ? projection.build() : postponed.buildSortInput();
         if (distinctOn != null && distinctOn.isEmpty()) {
             List<Symbol> keys = IntStream.range(0, names.size())
                     .mapToObj(symbolAt)
@@ -249,11 +250,25 @@ final class SelectList {
         plan = sortKeys.isEmpty()
                 ? plan
                 : new Plan.Sort(new Enums(context).projectRanks(plan, sortKeys, new ArrayList<>(0)), sortKeys);
+        plan = postponed == null ? plan : postponed.buildOutput(plan);
         if (limited) {
             plan = new Plan.Limit(
                     plan, bindRowCount(syntax.limit(), "LIMIT", outer), bindRowCount(syntax.skip(), "OFFSET", outer));
         }
         return new BoundQuery(plan, names, columns.subList(0, names.size()), domainIds);
+    }
+
+    /** Plain DISTINCT needs every item before the sort. A projection that computes nothing builds its input, whose calls are a subquery's. */
+    private @Nullable PostponedCalls findPostponedCalls(Projection projection, IntFunction<Symbol> getSymbol) {
+        if (orderBy.isEmpty() || (distinctOn != null && distinctOn.isEmpty()) || !projection.computesValues()) {
+            return null;
+        }
+        Set<Symbol> keys = Stream.concat(
+                        orderBy.stream().map(SortIndex::index),
+                        Stream.ofNullable(distinctOn).flatMap(List::stream))
+                .map(getSymbol::apply)
+                .collect(Collectors.toSet());
+        return PostponedCalls.findCalls((Plan.Project) projection.build(), keys);
     }
 
     private Expression bindRowCount(@Nullable ExpressionSyntax syntax, String clauseName, Scope outer) {

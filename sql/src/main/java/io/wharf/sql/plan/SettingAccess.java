@@ -1,15 +1,11 @@
-package io.wharf.executor.rowwise;
+package io.wharf.sql.plan;
 
 import io.wharf.sql.function.LockFunctions;
 import io.wharf.sql.function.SequenceFunctions;
-import io.wharf.sql.plan.Expression;
-import io.wharf.sql.plan.Expressions;
-import io.wharf.sql.plan.Plan;
-import io.wharf.sql.plan.Plans;
 import java.util.function.Predicate;
 
 /** Finds the calls that use the session's settings, current sequence values or locks, in subqueries too. */
-enum SettingAccess {
+public enum SettingAccess {
     READ(name -> name.equals("current_setting") || SequenceFunctions.readsCurrentValue(name)),
     CHANGE(name -> name.equals("set_config") || changesCurrentValue(name) || LockFunctions.isLockFunction(name));
 
@@ -20,12 +16,12 @@ enum SettingAccess {
         this.matchesName = matchesName;
     }
 
-    static boolean usesSettings(Expression expression) {
+    public static boolean usesSettings(Expression expression) {
         return READ.occursIn(expression) || CHANGE.occursIn(expression);
     }
 
     /** Returns whether evaluation in batches could change the result of {@code plan}, or the locks that it takes. */
-    static boolean needsRowOrder(Plan plan) {
+    public static boolean needsRowOrder(Plan plan) {
         return callsFunction(plan, "set_config"::equals)
                 || (containsExpression(plan, node -> isCall(node, SequenceFunctions::readsCurrentValue))
                         && callsFunction(plan, SettingAccess::changesCurrentValue))
@@ -33,19 +29,19 @@ enum SettingAccess {
                         && callsFunction(plan, LockFunctions::isLockFunction));
     }
 
-    static boolean readsCurrentValue(Expression expression) {
+    public static boolean readsCurrentValue(Expression expression) {
         return Expressions.anyMatch(expression, node -> evaluatesFunction(node, SequenceFunctions::readsCurrentValue));
     }
 
-    boolean occursIn(Plan plan) {
+    public boolean occursIn(Plan plan) {
         return callsFunction(plan, matchesName);
     }
 
-    boolean occursIn(Expression expression) {
+    public boolean occursIn(Expression expression) {
         return Expressions.anyMatch(expression, node -> evaluatesFunction(node, matchesName));
     }
 
-    boolean occursInNode(Plan node) {
+    public boolean occursInNode(Plan node) {
         return Plans.getExpressions(node).stream().anyMatch(this::occursIn);
     }
 
