@@ -9,10 +9,10 @@
 **Fix.** A `regtype` literal stores the type's id, in the form that earlier releases already read, and so depends on the type. A `RETURN` body depends on the table of a `regclass` literal, as a view does. A default or check stores it with its schema.
 
 The qualified name alone still made each write 42P01 after a rename, and a dump could create the table before the one that it names. No release reads a table's id in a literal, so a rename or move now edits
-the defaults and checks of tables and domains in the same commit. `pg_depend` lists the literals, which orders the dump.
+the defaults and checks of tables and domains in the same commit. `pg_depend` lists the literals, which orders the dump. A dump leaves a literal of the table itself in its `CREATE TABLE`, which now accepts that.
 
 **Cost.** Definitions of earlier releases keep their unqualified names until they are created again. Such a rename is DDL on the edited tables too. The literal still holds a name: it does not prevent `DROP TABLE`, and
 the default of a function's parameter, a restored definition, and one that commits concurrently with the rename keep the former name.
 
-**Test.** `StoredDefinitionTest.regtypeLiteralKeepsItsType`, `regclassLiteralOfAReturnBodyKeepsItsTable`, `regclassLiteralOfADefaultIgnoresTheSearchPath` and `regclassLiteralsOfDefaultsAndChecksFollowTheirTable`;
+**Test.** `StoredDefinitionTest.regtypeLiteralKeepsItsType`, `regclassLiteralOfAReturnBodyKeepsItsTable`, `regclassLiteralOfADefaultIgnoresTheSearchPath`, `regclassLiteralNamesTheCreatedTable` and `regclassLiteralsOfDefaultsAndChecksFollowTheirTable`;
 `DumpTest.objectLiteralsKeepTheirObjects` and `regclassLiteralOfADefaultFollowsItsTable`.

@@ -290,6 +290,17 @@ class StoredDefinitionTest extends EngineTestBase {
     }
 
     @Test
+    void regclassLiteralNamesTheCreatedTable() {
+        local.execute("""
+                CREATE TABLE facts (own_oid bigint DEFAULT 'public.facts'::regclass::bigint CHECK (own_oid = 'facts'::regclass::bigint));
+                ALTER TABLE facts RENAME TO events; INSERT INTO events DEFAULT VALUES""");
+        assertThat(local.queryValue("SELECT own_oid::oid::regclass::text FROM events"))
+                .isEqualTo("events");
+        local.expectError(
+                "CREATE TABLE facts (own_oid bigint DEFAULT 'information_schema.facts'::regclass::bigint)", "42P01");
+    }
+
+    @Test
     void partitionCannotDropTheDefaultOrKeyOfItsTable() {
         local.execute("""
                 CREATE TABLE visits (id serial PRIMARY KEY, code int DEFAULT 5, note text) PARTITION BY LIST (id);

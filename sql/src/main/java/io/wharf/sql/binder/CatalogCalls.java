@@ -271,6 +271,7 @@ final class CatalogCalls {
             // These texts have no list of dependencies. SequenceReferences replaces the names of sequences.
             context.getRelations()
                     .findRelation(Parser.parseName(text))
+                    .or(() -> context.getRelations().findCreatedTable(Parser.parseName(text)))
                     .filter(relation -> !(relation instanceof SequenceDefinition)
                             && !SystemCatalog.isSystemSchema(relation.schemaName())
                             && !SystemCatalog.isTemporarySchema(relation.schemaName()))
@@ -320,6 +321,7 @@ final class CatalogCalls {
         List<String> schemaNames = schemaName == null ? context.getSearchPath() : List.of(schemaName);
         return context.getRelations()
                 .findRelation(name)
+                .or(() -> context.getRelations().findCreatedTable(name))
                 .filter(relation -> !(relation instanceof SequenceDefinition))
                 .or(() -> context.getRelations()
                         .findRelationOrSequence(name)

@@ -134,7 +134,9 @@ final class CreateBinder {
     }
 
     Command bindCreateTable(SchemaSyntax.CreateTable create) {
-        TableBuilder builder = startTable(create.relation());
+        TableDefinition emptyTable = defineEmptyTable(create.relation());
+        relations.setCreatedTable(emptyTable);
+        TableBuilder builder = new TableBuilder(context, emptyTable);
         String tableName = create.relation().name().getLastPart();
         if (create.relation().ifNotExists()
                 && ObjectNames.findOwner(catalog, builder.getSchemaName(), tableName)

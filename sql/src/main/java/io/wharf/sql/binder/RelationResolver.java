@@ -60,6 +60,7 @@ final class RelationResolver {
     private Consumer<String> wholeRowListener = _ -> {};
     private BiConsumer<ExpressionSyntax.Star, Scope> starListener = (_, _) -> {};
     private @Nullable RelationReferences relationReferences;
+    private @Nullable TableDefinition createdTable;
 
     RelationResolver(BindContext context, BindEnvironment environment) {
         this.context = context;
@@ -205,6 +206,21 @@ final class RelationResolver {
                 literalSchemaNames.add(schemaName);
             }
         }
+    }
+
+    /** Lets the {@code regclass} literals of CREATE TABLE name its own {@code table}, as those of a dump do. */
+    void setCreatedTable(TableDefinition table) {
+        createdTable = table;
+    }
+
+    /** Returns the table of {@link #setCreatedTable} if it is permanent, and {@code name} stands for it. */
+    Optional<RelationDefinition> findCreatedTable(QualifiedName name) {
+        String schemaName = findSchemaName(name);
+        return Optional.<RelationDefinition>ofNullable(createdTable)
+                .filter(table -> table.name().equals(name.getLastPart())
+                        && !SystemCatalog.isTemporarySchema(table.schemaName())
+                        && (schemaName == null ? context.getSearchPath() : List.of(schemaName))
+                                .contains(table.schemaName()));
     }
 
     RelationDefinition resolveScanned(QualifiedName name) {
