@@ -20,4 +20,9 @@ Separating at `DROP TABLE` was rejected: it must conflict with concurrent insert
 **Cost.** Two optional stored fields, and an index of the counters for each catalog. The separated table skips the reserved values. The owner of a source cannot be told from that of an old copy,
 so the source is separated too if it writes first, even from a superuser's copy; the two can then generate equal values.
 
-**Tests.** The tests of generators in `PrivilegeCoverageTest` and `ReleasedDataTest`.
+**Failed attempt for the equal values.** The separated table continued in the middle of the remaining range. The next 1,000 ids of both tables were distinct, but a `smallserial` copy continued at 16,399.
+A table that replaces its dropped source jumped too (`PrivilegeCoverageTest.copyThatReplacesSourceKeepsGeneratorBesideBackups`), and so would a source that writes first. Each separation halves the range, and the other table still reaches those values later.
+
+No rule avoids both faults. If the values must differ, each one that the copy takes is lost to the source. Only a limit on the copy protects the source, and nothing that is stored tells which table the copy is.
+
+**Tests.** The tests of generators in `PrivilegeCoverageTest` and `ReleasedDataTest`. `ReleasedDataTest.separatedGeneratorsYieldDifferentValues` is expected to fail.

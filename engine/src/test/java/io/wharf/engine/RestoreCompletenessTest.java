@@ -256,6 +256,26 @@ class RestoreCompletenessTest extends AccessTestBase {
     }
 
     @Test
+    void pastCloneKeepsItsNewSequenceInACatchUp() {
+        String upsertSql =
+                "INSERT INTO accounts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1";
+        local.execute("""
+                CREATE SEQUENCE ids; CREATE TABLE parcels (id int DEFAULT nextval('ids'));
+                INSERT INTO parcels SELECT FROM generate_series(1, 20)""");
+        String version = readVersion();
+        local.execute("ALTER SEQUENCE ids RESTART");
+        local.execute(
+                "BEGIN; CREATE TABLE copied CLONE parcels FOR VERSION AS OF %s; %s".formatted(version, upsertSql));
+        assertThat(local.queryValue("INSERT INTO copied DEFAULT VALUES RETURNING id"))
+                .isEqualTo("21");
+        remote.execute(upsertSql);
+        local.execute("COMMIT");
+
+        assertThat(local.queryValue("INSERT INTO copied DEFAULT VALUES RETURNING id"))
+                .isEqualTo("22");
+    }
+
+    @Test
     void pastCloneSharesASequenceThatWasSetBeforeItsVersion() {
         local.execute("""
                 CREATE SEQUENCE ids; SELECT setval('ids', 10); CREATE TABLE parcels (id int DEFAULT nextval('ids'));
