@@ -8,7 +8,12 @@
 
 **Fix:** It uses a position only if the change has as many columns as the table has ever had, which leaves one possible mapping. Otherwise it uses the name, and an absent name gives the error for an absent value.
 
+The name gave a wrong value too, as a model-run developer reproduced: the large column was renamed, and a new column took its name.
+A column whose catalog row is newer than the slot now counts only if the columns before it match those of the change, apart from dropped and unpublished ones. Otherwise the subscription stops.
+
+**Cost:** It also stops if an earlier column was renamed, or added to the column list, during such a backlog, and the large column or key column was recently added or altered.
+
 **Still open:** If a large column or a key column is renamed or dropped during such a backlog, and the table also has another dropped, added or unpublished column, the subscription stops with 55000 until the table is copied again.
 A change carries no column numbers, and the neighbors were the failed attempt to infer them.
 
-**Test:** `SubscriptionIntegrityTest.readsNoOtherColumnAfterTheNameOfANeighborIsReused`. `readsARenamedLargeColumnAfterAnotherColumnIsAdded` is expected to fail.
+**Test:** `SubscriptionIntegrityTest.readsNoOtherColumnAfterTheNameOfANeighborIsReused`, `readsNoOtherColumnThatHasTakenTheNameOfALargeColumn` and `readsALargeColumnAfterOtherColumnsAreAddedDroppedOrUnpublished`. `readsARenamedLargeColumnAfterAnotherColumnIsAdded` is expected to fail.

@@ -15,11 +15,16 @@ The catalog shows no change of a publication that has been dropped since, so a m
 If two are absent, `PublicationProbe.listDropPositions` now finds the first change for which a stream lacks each of them, from the context of its error or warning. The transactions that were open there also begin streams.
 That probe starts at the slot, or at the last passed switch if that is later, because the publication may be younger than the slot's position. The switch's position is an option of the definition, which earlier releases preserve.
 
-**Still open:** If the table's old publication was itself created during the backlog and set with `refresh = false`, no position is known at which it existed. The probe then finds a change from before its creation, and the transaction is skipped, on 17 and 18.
-Starting at the last passed switch was tried, and covers only a switch with a refresh. Before 18, locating the creation takes [the slow search](slow-search-for-dropped-publication.md) for each range, unless its result is stored.
-`PublicationSwitchTest.keepsAnOpenTransactionOfADroppedPublicationThatWasSetWithoutARefresh` is expected to fail.
+Two more cases lost the transaction. A model-run developer found the second by reading the conditions of the first.
 
-**Cost:** In these cases only, the publisher needs the plugin and a free slot, and decodes the backlog into temporary files once for each range. Two absent publications add a probe each for each range. Each older transaction adds a range. The slot does not advance until the switch has ended.
+- On 18, the old publication was itself created during the backlog and set with `refresh = false`. The probe's first warning then came from before the creation. It now uses every warning. Before 18, [the slow search](slow-search-for-dropped-publication.md) tries each such transaction.
+- On 17 and 18, the successor was created with its tables while the transaction was open, and the only old publication was dropped before `SET PUBLICATION`. Nothing was altered and one publication was absent, so neither search ran.
+  The probe now runs whenever another publication is absent or recent. `test_decoding` follows only if the drop precedes the end of the switch.
+
+Probing from the start of each range was rejected: after the drop, each transaction that overlaps another would need a range.
+
+**Cost:** In these cases only, the publisher needs the plugin and a free slot, and decodes the backlog into temporary files once for each range. Each absent publication adds a probe for each range. Before 18, a transaction that spans both the creation and the drop now always stops the subscription; a cached publication sometimes sent it whole, and sometimes in part. Each older transaction adds a range. The slot does not advance until the switch has ended.
 
 **Test:** `PublicationSwitchTest.keepsTransactionsThatAreOpenWhileTheirTableMovesFromADroppedPublication` and `appliesNoPartOfATransactionThatWritesBeforeAndAfterItsTableMoves`, and `keepsATransactionThatIsOpenWhileItsTableMovesBetweenTwoDroppedPublications`, on 17 and 18.
+`keepsAnOpenTransactionOfADroppedPublicationThatWasSetWithoutARefresh` failed on 18 only with a write between the drops, and `keepsATransactionThatIsOpenWhileItsPublicationIsReplacedByANewOne` on both. `losesNoOpenTransactionAtRandomSwitches` takes its number of seeds from `-Dwharf.publicationSeedCount`.
 `waitsUntilThePublisherAllowsTheTestDecodingPlugin` removes the plugin from `output_plugin_libraries`. It showed that this refusal has code 42501, which now gives the same error as a missing library.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Before PostgreSQL 18, a stream fails at a change for which one of its publications did not exist. */
 class Postgres17SubscriptionTest extends PublicationSwitchTest {
@@ -88,7 +89,6 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "cannot send a transaction")
     void appliesAnOpenTransactionWhoseSuccessorHasANarrowerFilter() throws SQLException {
         executeOnSource("CREATE PUBLICATION extra FOR TABLE items");
         alterSubscription("ENABLE");
@@ -101,6 +101,56 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
         try (Connection older = postgres.connect(databaseName)) {
             TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (5), (15)");
             executeOnSource("DROP PUBLICATION changes, extra");
+            TestCluster.executeSql(older, "INSERT INTO orders VALUES (16); COMMIT");
+        }
+        alterSubscription("SET PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        awaitRowsWithoutError("SELECT id FROM orders WHERE id > 10");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesAnOpenTransactionOnlyIfItsSuccessorAlreadyHadTheRowFilter(boolean hadFilter) throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers" + (hadFilter ? ", orders WHERE (id > 10)" : ""));
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (5), (15)");
+            if (!hadFilter) {
+                executeOnSource("ALTER PUBLICATION second ADD TABLE orders WHERE (id > 10); ALTER PUBLICATION second SET (publish = 'insert')");
+            }
+            executeOnSource("DROP PUBLICATION changes");
+            TestCluster.executeSql(older, "INSERT INTO orders VALUES (16); COMMIT");
+        }
+        alterSubscription("SET PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        if (hadFilter) {
+            awaitRowsWithoutError("SELECT id FROM orders WHERE id > 10");
+        } else {
+            awaitError("cannot send a transaction");
+            assertThat(readRows(target, "TABLE orders")).isEmpty();
+        }
+    }
+
+    @Test
+    void appliesAnOpenTransactionWhoseSuccessorGotANarrowerFilterBeforeIt() throws SQLException {
+        dropPublicationsAfterSuccessorGetsFilter("changes");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "cannot send a transaction")
+    void appliesAnOpenTransactionOfTwoPublicationsWhoseSuccessorGotANarrowerFilterBeforeIt() throws SQLException {
+        executeOnSource("CREATE PUBLICATION extra FOR TABLE items");
+        alterSubscription("ADD PUBLICATION extra WITH (copy_data = false)");
+        dropPublicationsAfterSuccessorGetsFilter("changes, extra");
+    }
+
+    private void dropPublicationsAfterSuccessorGetsFilter(String droppedNames) throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        executeOnSource("ALTER PUBLICATION second ADD TABLE orders WHERE (id > 10)");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (5), (15)");
+            executeOnSource("DROP PUBLICATION " + droppedNames);
             TestCluster.executeSql(older, "INSERT INTO orders VALUES (16); COMMIT");
         }
         alterSubscription("SET PUBLICATION second");

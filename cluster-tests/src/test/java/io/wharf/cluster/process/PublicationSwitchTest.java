@@ -158,11 +158,15 @@ class PublicationSwitchTest extends SubscriptionTestBase {
         awaitMarker();
     }
 
+    private void awaitInactiveSlot() {
+        String activityQuery = "SELECT 1 FROM pg_replication_slots WHERE active AND database = current_database()";
+        await().atMost(TIMEOUT).until(() -> readRows(source, activityQuery).isEmpty());
+    }
+
     /** Reverts the slot to its copy, as if the publisher had lost the confirmations since {@link #copySlotAndEnable}. */
     private void disableAndRewindSlot() throws SQLException {
         alterSubscription("DISABLE");
-        String activityQuery = "SELECT 1 FROM pg_replication_slots WHERE active AND database = current_database()";
-        await().atMost(TIMEOUT).until(() -> readRows(source, activityQuery).isEmpty());
+        awaitInactiveSlot();
         executeOnSource("""
                 SELECT pg_drop_replication_slot('%s'); SELECT pg_copy_logical_replication_slot('%1$s_copy', '%1$s');
                 SELECT pg_drop_replication_slot('%1$s_copy')""".formatted(databaseName));
@@ -233,14 +237,109 @@ class PublicationSwitchTest extends SubscriptionTestBase {
         moveTableBetweenDroppedPublications(oldName, refreshes);
     }
 
-    @Test
-    @KnownIssue(failurePattern = "the rows of the publisher")
-    void keepsAnOpenTransactionOfADroppedPublicationThatWasSetWithoutARefresh() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsAnOpenTransactionOfADroppedPublicationThatWasSetWithoutARefresh(boolean writesBetweenDrops) throws SQLException {
+        awaitInactiveSlot();
         insertOrders(3, 3);
         executeOnSource("CREATE PUBLICATION earlier FOR TABLE markers, orders");
         alterSubscription("SET PUBLICATION earlier WITH (refresh = false)");
         executeOnSource("DROP PUBLICATION changes");
+        if (writesBetweenDrops) {
+            insertOrders(4, 4);
+        }
         moveTableBetweenDroppedPublications("earlier", true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsATransactionThatIsOpenWhileItsPublicationIsReplacedByANewOne(boolean refreshes) throws SQLException {
+        awaitInactiveSlot();
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
+            executeOnSource("CREATE PUBLICATION second FOR TABLE markers, orders");
+            executeOnSource("DROP PUBLICATION changes");
+            executeOnSource("INSERT INTO markers VALUES (0)");
+            TestCluster.executeSql(older, "COMMIT");
+        }
+        insertOrders(2, 2);
+        alterSubscription("SET PUBLICATION second WITH (refresh = %s)".formatted(refreshes));
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+    }
+
+    static LongStream listOpenTransactionSeeds() {
+        return LongStream.iterate(8, seed -> seed + 1).limit(Long.getLong("wharf.publicationSeedCount", 1));
+    }
+
+    /** Each transaction has one change, so one of the publications can send it on each release. */
+    @ParameterizedTest
+    @MethodSource("listOpenTransactionSeeds")
+    void losesNoOpenTransactionAtRandomSwitches(long seed) throws SQLException {
+        awaitInactiveSlot();
+        SplittableRandom random = new SplittableRandom(seed);
+        List<String> steps = new ArrayList<>();
+        try (Connection first = postgres.connect(databaseName);
+                Connection second = postgres.connect(databaseName)) {
+            String oldName = "changes";
+            for (int generation = 1; generation <= 2; generation++) {
+                String name = "generation_" + generation;
+                List<String> statements = new ArrayList<>(
+                        random.nextBoolean()
+                                ? List.of("CREATE PUBLICATION %s FOR TABLE markers, orders".formatted(name))
+                                : List.of(
+                                        "CREATE PUBLICATION %s FOR TABLE markers".formatted(name),
+                                        "ALTER PUBLICATION %s ADD TABLE orders".formatted(name)));
+                statements.add("DROP PUBLICATION " + oldName);
+                List<Connection> writers = List.of(first, second);
+                for (String statement : statements) {
+                    runRandomWrites(random, writers, steps);
+                    executeOnSource(statement);
+                    steps.add(statement);
+                }
+                runRandomWrites(random, writers, steps);
+                boolean refreshes = random.nextBoolean();
+                if (refreshes || generation == 2) {
+                    for (Connection writer : writers) {
+                        writer.setAutoCommit(true);
+                    }
+                }
+                alterSubscription("SET PUBLICATION %s WITH (refresh = %s)".formatted(name, refreshes));
+                steps.add("refresh = " + refreshes);
+                oldName = name;
+            }
+        }
+        alterSubscription("ENABLE");
+
+        executeOnSource("INSERT INTO markers VALUES (0)");
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(readRows(target, "TABLE markers"))
+                        .as("%s %s", steps, readRows(target, "SELECT last_error FROM pg_stat_subscription"))
+                        .contains("0"));
+        String query = "TABLE orders UNION ALL TABLE markers";
+        assertThat(readRows(target, query)).as("%s", steps).isEqualTo(readRows(source, query));
+    }
+
+    private void runRandomWrites(SplittableRandom random, List<Connection> writers, List<String> steps)
+            throws SQLException {
+        for (int remainingCount = 1 + random.nextInt(4); remainingCount > 0; remainingCount--) {
+            int index = random.nextInt(2 * writers.size());
+            // A committed change of another table makes the stream cache the publications, but not the writers' table.
+            boolean writesOrders = index < writers.size() || random.nextInt(5) == 0;
+            String sql = "INSERT INTO %s VALUES (%d)".formatted(writesOrders ? "orders" : "markers", --lastRowId);
+            if (index >= writers.size()) {
+                executeOnSource(sql);
+                steps.add(sql);
+            } else if (writers.get(index).getAutoCommit()) {
+                writers.get(index).setAutoCommit(false);
+                TestCluster.executeSql(writers.get(index), sql);
+                steps.add("writer %d: %s".formatted(index, sql));
+            } else if (random.nextBoolean()) {
+                writers.get(index).setAutoCommit(true);
+                steps.add("writer %d: COMMIT".formatted(index));
+            }
+        }
     }
 
     private void moveTableBetweenDroppedPublications(String oldName, boolean refreshes) throws SQLException {

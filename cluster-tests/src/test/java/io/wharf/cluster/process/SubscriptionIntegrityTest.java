@@ -447,6 +447,47 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         assertThat(readRows(target, "TABLE orders")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE orders RENAME note TO body; ALTER TABLE orders ADD note text DEFAULT 'other'",
+                "ALTER TABLE orders RENAME note TO body; ALTER TABLE orders RENAME tenant TO note; ALTER TABLE orders ADD tenant int DEFAULT 2"
+            })
+    void readsNoOtherColumnThatHasTakenTheNameOfALargeColumn(String alterSql) throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource(alterSql);
+        alterSubscription("ENABLE");
+
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        TestCluster.queryLong(target, "SELECT apply_error_count FROM pg_stat_subscription_stats") > 0
+                                || !readRows(target, "TABLE orders").isEmpty());
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
+        awaitError("no longer has that value");
+        TestCluster.executeSql(
+                target,
+                "DROP TABLE orders; CREATE TABLE orders (id int PRIMARY KEY, tenant int, body text, note text)");
+        alterSubscription("REFRESH PUBLICATION");
+        awaitSameRows("SELECT id, tenant, md5(body), note FROM orders");
+    }
+
+    @Test
+    void readsALargeColumnAfterOtherColumnsAreAddedDroppedOrUnpublished() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnSource("""
+                ALTER TABLE orders ADD obsolete int, ADD secret int, ADD size int, ADD body text;
+                ALTER TABLE orders DROP obsolete, ALTER body SET STORAGE EXTERNAL;
+                ALTER PUBLICATION changes SET TABLE markers, orders (id, tenant, note, size, body) WHERE (tenant > 1)""");
+        executeOnTarget("ALTER TABLE orders ADD size int, ADD body text");
+        executeOnSource("UPDATE orders SET body = repeat('z', 9000)");
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource("ALTER TABLE orders ALTER body SET DEFAULT '', ADD status text");
+        alterSubscription("ENABLE");
+
+        awaitRowsWithoutError("SELECT id, md5(note), md5(body) FROM orders");
+    }
+
     @Test
     @KnownIssue(failurePattern = "no longer has that value")
     void readsARenamedLargeColumnAfterAnotherColumnIsAdded() throws Exception {

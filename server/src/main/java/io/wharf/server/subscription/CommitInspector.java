@@ -13,8 +13,12 @@ import java.util.stream.Collectors;
 record CommitInspector(Publisher publisher) {
     private static final String UNDEFINED_FILE_CODE = "58P01";
 
-    /** A stream from {@code startPosition} begins with the transaction whose commit ends at {@code endPosition}. */
-    record CommitRange(long startPosition, long endPosition) {}
+    /**
+     * A stream from {@code startPosition} begins with the transaction whose commit ends at {@code endPosition}.
+     *
+     * @param overlapsAlteration whether it may have been open at one of the requested commits, and not only at a requested position
+     */
+    record CommitRange(long startPosition, long endPosition, boolean overlapsAlteration) {}
 
     /** Returns whether the log has the last transaction of {@code history}, with the same commit time. */
     boolean hasLastCommit(StreamHistory history) throws SQLException {
@@ -49,12 +53,12 @@ record CommitInspector(Publisher publisher) {
                     SELECT age(id) AS id_age, EXISTS (SELECT FROM commits WHERE id_age = age(id)) AS is_listed,
                         (SELECT max(first_lsn) FROM commits WHERE id_age > age(id)) AS previous_lsn
                     FROM unnest(?::xid[]) id),
-                bounds (lsn) AS MATERIALIZED (
-                    SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = ? UNION SELECT unnest(?::pg_lsn[])
-                    UNION SELECT end_lsn FROM commits c JOIN writers w
+                bounds (lsn, is_commit) AS MATERIALIZED (
+                    SELECT confirmed_flush_lsn, true FROM pg_replication_slots WHERE slot_name = ? UNION SELECT unnest(?::pg_lsn[]), false
+                    UNION SELECT end_lsn, true FROM commits c JOIN writers w
                         ON c.id_age = w.id_age OR (NOT is_listed AND c.id_age > w.id_age AND end_lsn > previous_lsn))
-                SELECT start_lsn, end_lsn FROM commits
-                WHERE EXISTS (SELECT FROM bounds WHERE first_lsn < lsn AND lsn < end_lsn) ORDER BY end_lsn""",
+                SELECT start_lsn, end_lsn, bool_or(is_commit) FROM commits JOIN bounds ON first_lsn < lsn AND lsn < end_lsn
+                GROUP BY 1, 2 ORDER BY 2""",
                 slotName,
                 Publisher.formatPosition(endPosition),
                 "{" + String.join(",", transactionIds) + "}",
@@ -63,7 +67,7 @@ record CommitInspector(Publisher publisher) {
         publisher.runSql("SELECT pg_drop_replication_slot(?)", slotName);
         return rows.stream()
                 .map(row -> new CommitRange(
-                        Publisher.parsePosition(row.getFirst()), Publisher.parsePosition(row.getLast())))
+                        Publisher.parsePosition(row.getFirst()), Publisher.parsePosition(row.get(1)), row.getLast().equals("t")))
                 .toList();
     }
 

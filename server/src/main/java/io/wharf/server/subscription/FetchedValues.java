@@ -166,7 +166,7 @@ final class FetchedValues implements AutoCloseable {
     private static WharfException createAbsenceError(TableName table, String columnName) {
         return new WharfException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the publisher sent a row of %s that enters its row filter without the large value of column \"%s\", and no longer has that value"
+                        "the publisher sent a row of %s that enters its row filter without the large value of column \"%s\", and no longer has that value, or DDL has made that column or the key ambiguous"
                                 .formatted(table.formatSql(), columnName))
                 .withHint("Use REPLICA IDENTITY FULL on the publisher, and copy the table again.");
     }

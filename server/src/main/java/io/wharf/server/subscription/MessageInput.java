@@ -8,6 +8,7 @@ import io.wharf.common.memory.MemoryUse;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.sql.SQLException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.core.BaseConnection;
@@ -32,7 +33,8 @@ final class MessageInput implements AutoCloseable {
     private final PGStream input;
     private final MemoryAccount account = MemoryPool.HEAP.openAccount(MemoryUse.MESSAGES);
     private int omittedBytes;
-    private @Nullable ServerErrorMessage firstNotice;
+    private Consumer<ServerErrorMessage> noticeListener = _ -> {};
+    private boolean hasNotice;
 
     MessageInput(BaseConnection connection, CopyOut copy) {
         this.copy = copy;
@@ -80,8 +82,9 @@ final class MessageInput implements AutoCloseable {
                 }
                 input.skip(1);
                 int sizeBytes = input.receiveInteger4() - Integer.BYTES;
-                if (type == 'N' && firstNotice == null && sizeBytes <= MAX_UNCHARGED_BYTES) {
-                    firstNotice = new ServerErrorMessage(input.receiveErrorString(sizeBytes));
+                if (type == 'N' && sizeBytes <= MAX_UNCHARGED_BYTES) {
+                    hasNotice = true;
+ noticeListener.accept(new ServerErrorMessage(input.receiveErrorString(sizeBytes)));
                 } else if (type != 'd') {
                     input.skip(sizeBytes);
                 } else if (sizeBytes > MAX_MESSAGE_BYTES) {
@@ -106,12 +109,16 @@ final class MessageInput implements AutoCloseable {
         return omittedBytes == 0 ? 0 : omittedBytes + PREFIX_BYTES;
     }
 
-    /** Returns the first warning since the last call, or null. */
-    @Nullable
-    ServerErrorMessage consumeNotice() {
-        ServerErrorMessage notice = firstNotice;
-        firstNotice = null;
-        return notice;
+    /** {@link #readMessage} passes each warning to {@code listener}. */
+    void setNoticeListener(Consumer<ServerErrorMessage> listener) {
+        noticeListener = listener;
+    }
+
+    /** Returns whether a warning has arrived since the last call. */
+    boolean consumeNotice() {
+        boolean hadNotice = hasNotice;
+        hasNotice = false;
+        return hadNotice;
     }
 
     boolean hasChargedMemory() {

@@ -48,7 +48,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
      * @param failurePosition that of the change that then failed
      * @param conflict the failure, if its cause is different column lists
      * @param isInTransaction whether a transaction before the end position has failed after a part of it was sent
-     * @param warningPosition that of the first change for which PostgreSQL 18 skipped an absent publication
+     * @param warningPositions those of the changes at which PostgreSQL 18 has loaded the publications and skipped an absent one
      * @param changeCounts those of the first transactions, by their end positions
      * @param changedOids the table of each row change and truncation
      */
@@ -57,7 +57,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
             long failurePosition,
             @Nullable SQLException conflict,
             boolean isInTransaction,
-            long warningPosition,
+            List<Long> warningPositions,
             NavigableMap<Long, Long> changeCounts,
             Multiset<Integer> changedOids) {
         boolean hasFailed() {
@@ -97,7 +97,9 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                 new CommitInspector(publisher).listOverlappingCommits(alteringIds, dropPositions, endPosition)) {
             if (commit.startPosition() > position) {
                 return new Range(range.publicationNames(), Math.min(range.endPosition(), commit.startPosition()));
-            } else if (commit.endPosition() > position) {
+            } else if (commit.endPosition() > position
+                    // Otherwise the remaining publications had the same tables for all of its changes.
+                    && (commit.overlapsAlteration() || publisher.listAbsentPublications(names).size() > 1)) {
                 withEndPosition(commit.endPosition()).requireAllChanges(range.publicationNames(), names, position);
             }
         }
@@ -105,22 +107,24 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
     }
 
     /**
-     * Returns for each of {@code names} the first change for which a stream from {@code startPosition} lacks that publication. A
-     * transaction that commits later and has changes from before the drop is open there.
+     * Returns the changes at which a stream from {@code startPosition} finds one of {@code names} absent. A transaction that commits later
+     * and has changes from before the drop is open at one of them. Before PostgreSQL 18 the first one ends the stream. If that precedes
+     * the creation, {@link #skipFailures} tries each transaction instead.
      */
     List<Long> listDropPositions(List<String> names, long startPosition) throws SQLException, InterruptedException {
         List<Long> positions = new ArrayList<>();
         for (String name : names) {
             Result result = runProbe(List.of(name), startPosition, Long.MAX_VALUE);
-            long position = result.hasFailed() ? result.failurePosition() : result.warningPosition();
-            if (position != NO_FAILURE) {
-                positions.add(position);
-            }
+            positions.add(result.failurePosition());
+            positions.addAll(result.warningPositions());
         }
+        positions.removeIf(position -> position == NO_FAILURE || position >= endPosition);
         return positions;
     }
 
-    /** Throws if one of {@code names} fails within the first transaction, after it has sent changes that {@code streamNames} lack. */
+    /** Throws if one of {@code names} fails within the first transaction, after it has sent changes that {@code streamNames} lack,
+     * unless their row filter explains that.
+     */
     private void requireAllChanges(List<String> streamNames, List<String> names, long position)
             throws SQLException, InterruptedException {
         for (String name : names) {
@@ -138,7 +142,8 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
             for (Subscription.Table table : entry.definition().tables()) {
                 if (dropped.changedOids().count(table.publisherOid()) > streamOids.count(table.publisherOid())
                         && table.copyPosition() != Subscription.UNCOPIED
-                        && table.copyPosition() < endPosition) {
+                        && table.copyPosition() < endPosition
+                        && !publisher.hasUnchangedRowFilter(streamNames, table.publisherOid())) {
                     throw new WharfException(
                                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                     "the publisher cannot send a transaction that has changes of table %s that only publication \"%s\" had, and changes from after the drop of that publication"
@@ -310,16 +315,14 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
         long transactionCount = 0;
         long changeCount = 0;
         boolean isInTransaction = false;
-        long warningPosition = NO_FAILURE;
+        List<Long> warningPositions = new ArrayList<>();
         try (Publisher source = new Publisher(entry.definition(), true);
                 ReplicationStream stream = source.openStream(entry, names, position)) {
+            stream.getInput().setNoticeListener(notice -> warningPositions.add(parseChangePosition(notice)));
             while (Math.max(decodedPosition, stream.getSentPosition()) < endPosition
                     && transactionCount < maxTransactionCount) {
                 ByteBuffer message = stream.readPending();
                 stream.getInput().releaseMemory();
-                if (warningPosition == NO_FAILURE) {
-                    warningPosition = parseChangePosition(stream.getInput().consumeNotice());
-                }
                 if (message == null) {
                     Thread.sleep(POLL_INTERVAL);
                     continue;
@@ -333,7 +336,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                                     NO_FAILURE,
                                     null,
                                     false,
-                                    warningPosition,
+                                    warningPositions,
                                     changeCounts,
                                     changedOids);
                         }
@@ -358,7 +361,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                     default -> {}
                 }
             }
-            return new Result(decodedPosition, NO_FAILURE, null, false, warningPosition, changeCounts, changedOids);
+            return new Result(decodedPosition, NO_FAILURE, null, false, warningPositions, changeCounts, changedOids);
         } catch (PSQLException error) {
             long failurePosition = parseChangePosition(error.getServerErrorMessage());
             boolean isConflict = SqlState.FEATURE_NOT_SUPPORTED.getCode().equals(error.getSQLState());
@@ -371,7 +374,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                     failurePosition,
                     isConflict ? error : null,
                     isInTransaction,
-                    warningPosition,
+                    warningPositions,
                     changeCounts,
                     changedOids);
         }

@@ -176,6 +176,23 @@ final class Publisher implements AutoCloseable {
         return transactionIds;
     }
 
+    /**
+     * Returns whether one of the publications has had its row filter for the table {@code oid} since its creation, or since before the
+     * position of the slot. A table that is older than the row of its publication shows that this row is not from the creation.
+     */
+    boolean hasUnchangedRowFilter(List<String> publicationNames, int oid) throws SQLException {
+        return !runSql(
+                        """
+                        SELECT 1 FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid, pg_replication_slots
+                        WHERE pubname = ANY (?::name[]) AND prrelid = ?::oid AND prqual IS NOT NULL AND slot_name = ?
+                            AND (age(r.xmin) NOT BETWEEN 0 AND age(catalog_xmin) OR (r.xmin = p.xmin
+                                AND NOT EXISTS (SELECT FROM pg_publication_rel o WHERE o.prpubid = p.oid AND age(o.xmin) > age(p.xmin))))""",
+                        PublisherCatalog.formatNameArray(publicationNames.stream()),
+                        Integer.toUnsignedString(oid),
+                        subscription.getSlotName())
+                .isEmpty();
+    }
+
     /** Returns whether a stream skips a publication that does not exist at a change's position, instead of failing. */
     boolean skipsAbsentPublications() throws SQLException {
         return connection.getMetaData().getDatabaseMajorVersion() >= SKIPPED_PUBLICATIONS_MAJOR_VERSION;

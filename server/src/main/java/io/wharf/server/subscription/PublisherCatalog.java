@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the publisher's current state while the replication connection streams. It connects at its first use. One thread at a time uses it. */
@@ -26,12 +27,15 @@ final class PublisherCatalog implements AutoCloseable {
                         SELECT c.oid, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
                         WHERE relkind IN ('r', 'p') AND (c.oid = ANY (?::oid[]) OR relname = ANY (?::name[]))""",
                         oids.stream().map(Integer::toUnsignedString).collect(Collectors.joining(",", "{", "}")),
-                        names.stream()
-                                .map(name -> '"' + name.name().replaceAll("[\"\\\\]", "\\\\$0") + '"')
-                                .collect(Collectors.joining(",", "{", "}")))
+                        formatNameArray(names.stream().map(TableName::name)))
                 .forEach(row ->
                         namesByOid.put(Integer.parseUnsignedInt(row.get(0)), new TableName(row.get(1), row.get(2))));
         return namesByOid;
+    }
+
+    static String formatNameArray(Stream<String> names) {
+        return names.map(name -> '"' + name.replaceAll("[\"\\\\]", "\\\\$0") + '"')
+                .collect(Collectors.joining(",", "{", "}"));
     }
 
     boolean isPartitioned(int oid) {

@@ -150,7 +150,7 @@ final class SnapshotReader implements AutoCloseable {
         if (name == null || relation.keyIndexes().isEmpty()) {
             return Optional.empty();
         }
-        PublisherColumns columns = PublisherColumns.readColumns(catalog, relation.oid());
+        PublisherColumns columns = PublisherColumns.readColumns(catalog, entry.definition(), relation.oid());
         Optional<PublisherColumns.Column> column = columns.findColumn(relation.columnNames(), columnIndex);
         if (column.isEmpty() || column.get().isDropped()) {
             return column.map(_ -> new Value(null, 0));

@@ -239,16 +239,23 @@ final class SubscriptionRun implements AutoCloseable {
                 position);
         List<String> absentNames = publisher.listAbsentPublications(names);
         List<String> alteringIds = absentNames.isEmpty() ? List.of() : publisher.listAlteringTransactions(names);
-        // The catalog does not show whether a table has moved between two publications that are both gone.
-        List<String> untracedNames = absentNames.size() > 1 ? absentNames : List.of();
-        retainsSlotPosition = !alteringIds.isEmpty() || !untracedNames.isEmpty();
+        // A successor lacks the changes from before its creation. The catalog does not show those of an absent one.
+        boolean hasRecentSuccessor = absentNames.size() > 1
+                || (!absentNames.isEmpty()
+                        && publisher.hasRecentPublication(names.stream()
+                                .filter(name -> !absentNames.contains(name))
+                                .toList()));
+        retainsSlotPosition = !alteringIds.isEmpty() || absentNames.size() > 1;
         // Before PostgreSQL 18, a range that has a dropped publication ends before the first change after the drop.
-        if (retainsSlotPosition
+        if (hasRecentSuccessor
                 && (publisher.skipsAbsentPublications()
                         || !range.publicationNames().containsAll(names))) {
-            List<Long> dropPositions = probe.listDropPositions(
-                    untracedNames, Math.max(slotPosition, definition.getPassedSwitchPosition()));
-            range = probe.endAtOlderTransaction(range, names, alteringIds, dropPositions, position);
+            List<Long> dropPositions =
+                    probe.listDropPositions(absentNames, Math.max(slotPosition, definition.getPassedSwitchPosition()));
+            retainsSlotPosition |= !dropPositions.isEmpty();
+            if (retainsSlotPosition) {
+                range = probe.endAtOlderTransaction(range, names, alteringIds, dropPositions, position);
+            }
         }
         publisher.releaseSlot(entry);
         return range;
@@ -406,7 +413,7 @@ final class SubscriptionRun implements AutoCloseable {
 
     /** PostgreSQL 18 only warns of an absent publication. The one that will replace it may have the skipped changes. */
     private void checkSkippedPublications(MessageInput input) throws SQLException {
-        if (input.consumeNotice() == null) {
+        if (!input.consumeNotice()) {
             return;
         } else if (!entry.definition().listSwitches().isEmpty()) {
             rejectLockedPublications(lockedNames);
