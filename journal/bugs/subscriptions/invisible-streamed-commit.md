@@ -12,10 +12,13 @@ After PostgreSQL 18's warning of an absent publication, the subscription also ch
 
 The copy's snapshot comes from a slot, and has such commits. The checks of table names only report errors, and are repeated.
 
-**Still open:** If the subscription is the only synchronous standby, the commit and the read wait for each other, and so do the publisher's later commits. `last_error` names the setting. Before the fix, the result was the wrong value or the false error.
-Withholding the flush position was tried, and helps only if there is another standby. Reading the row's earlier version was rejected, because the change does not have the old key.
-Acknowledging before the commit in Wharf was rejected too: the slot would pass unapplied changes, and a second stream for that would confirm a commit that no standby has. `REPLICA IDENTITY FULL` avoids the read.
+If the subscription was the only synchronous standby, the commit and the read then waited for each other, and so did the publisher's later commits.
+After the 15 s, a second stream on a temporary copy of the slot now acknowledges the publisher's log. The subscription's own slot does not move, so no change is skipped.
 
-**Cost:** A row that enters a row filter waits for the publisher's standby.
+No order of events lets Wharf store that transaction first: the stream lacks the value, and queries see it only after the acknowledgement.
+Withholding the flush position helps only if there is another standby. Reading the row's earlier version was rejected, because the change does not have the old key.
 
-**Test:** `SynchronousPublisherTest`. Its `acknowledgesARowThatEntersTheRowFilterAsTheOnlySynchronousStandby` is expected to fail.
+**Cost:** A row that enters a row filter waits for the publisher's standby. With the subscription as the only one, the publisher's commits stall for 15 s, and are acknowledged before Wharf has them.
+If the publisher's storage is lost before Wharf's commit, so are they. Without a free slot, the wait continues with 55P03. `REPLICA IDENTITY FULL` avoids the read.
+
+**Test:** `SynchronousPublisherTest`.

@@ -116,7 +116,8 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
         try (Connection older = postgres.connect(databaseName)) {
             TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (5), (15)");
             if (!hadFilter) {
-                executeOnSource("ALTER PUBLICATION second ADD TABLE orders WHERE (id > 10); ALTER PUBLICATION second SET (publish = 'insert')");
+                executeOnSource(
+                        "ALTER PUBLICATION second ADD TABLE orders WHERE (id > 10); ALTER PUBLICATION second SET (publish = 'insert')");
             }
             executeOnSource("DROP PUBLICATION changes");
             TestCluster.executeSql(older, "INSERT INTO orders VALUES (16); COMMIT");

@@ -239,7 +239,8 @@ class PublicationSwitchTest extends SubscriptionTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void keepsAnOpenTransactionOfADroppedPublicationThatWasSetWithoutARefresh(boolean writesBetweenDrops) throws SQLException {
+    void keepsAnOpenTransactionOfADroppedPublicationThatWasSetWithoutARefresh(boolean writesBetweenDrops)
+            throws SQLException {
         awaitInactiveSlot();
         insertOrders(3, 3);
         executeOnSource("CREATE PUBLICATION earlier FOR TABLE markers, orders");

@@ -67,7 +67,9 @@ record CommitInspector(Publisher publisher) {
         publisher.runSql("SELECT pg_drop_replication_slot(?)", slotName);
         return rows.stream()
                 .map(row -> new CommitRange(
-                        Publisher.parsePosition(row.getFirst()), Publisher.parsePosition(row.get(1)), row.getLast().equals("t")))
+                        Publisher.parsePosition(row.getFirst()),
+                        Publisher.parsePosition(row.get(1)),
+                        row.getLast().equals("t")))
                 .toList();
     }
 

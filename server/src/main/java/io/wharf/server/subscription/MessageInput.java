@@ -84,7 +84,7 @@ final class MessageInput implements AutoCloseable {
                 int sizeBytes = input.receiveInteger4() - Integer.BYTES;
                 if (type == 'N' && sizeBytes <= MAX_UNCHARGED_BYTES) {
                     hasNotice = true;
- noticeListener.accept(new ServerErrorMessage(input.receiveErrorString(sizeBytes)));
+                    noticeListener.accept(new ServerErrorMessage(input.receiveErrorString(sizeBytes)));
                 } else if (type != 'd') {
                     input.skip(sizeBytes);
                 } else if (sizeBytes > MAX_MESSAGE_BYTES) {

@@ -99,7 +99,8 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                 return new Range(range.publicationNames(), Math.min(range.endPosition(), commit.startPosition()));
             } else if (commit.endPosition() > position
                     // Otherwise the remaining publications had the same tables for all of its changes.
-                    && (commit.overlapsAlteration() || publisher.listAbsentPublications(names).size() > 1)) {
+                    && (commit.overlapsAlteration()
+                            || publisher.listAbsentPublications(names).size() > 1)) {
                 withEndPosition(commit.endPosition()).requireAllChanges(range.publicationNames(), names, position);
             }
         }
