@@ -8,6 +8,9 @@
 
 **Fix:** The snapshot's transaction has an application name with the subscription, the cluster and the slot. Each run, and the drop of the slot, ends the role's sessions with that name.
 
+**Still open:** If the subscription is disabled before a successor has connected, the snapshot stays until the owner resumes or ends, or the subscription is enabled or dropped.
+Connecting at `DISABLE` was rejected without an attempt: it must work without the publisher, and a disabled subscription opens no connection. `pg_terminate_backend` on the publisher ends the session safely.
+
 **Cost:** One more query on the publisher for each run.
 
-**Test:** `SubscriptionIntegrityTest.endsTheSnapshotOfAPausedOwner`.
+**Test:** `SubscriptionIntegrityTest.endsTheSnapshotOfAPausedOwner`. `endsTheSnapshotOfAPausedOwnerOfADisabledSubscription` is expected to fail.

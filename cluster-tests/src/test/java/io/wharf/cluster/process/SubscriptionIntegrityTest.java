@@ -553,6 +553,35 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
+    @KnownIssue(failurePattern = "the session with the snapshot")
+    void endsTheSnapshotOfAPausedOwnerOfADisabledSubscription() throws Exception {
+        subscribeToFilteredOrders();
+        String ownerId = cluster.getOwnerNode(databaseName);
+        try (Connection lockHolder = postgres.connect(databaseName)) {
+            String sessionQuery = blockApplierWithSnapshot(lockHolder);
+            cluster.pauseNode(ownerId);
+            try {
+                TestCluster.executeSql(lockHolder, "ROLLBACK");
+                // The publisher refuses the next owner until the subscription is disabled.
+                try (Connection administrator = postgres.connect("postgres")) {
+                    String accessSql = "ALTER DATABASE " + databaseName + " ALLOW_CONNECTIONS ";
+                    TestCluster.executeSql(administrator, accessSql + false);
+                    await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> alterSubscription("DISABLE"));
+                    TestCluster.executeSql(administrator, accessSql + true);
+                }
+                await().atMost(Duration.ofSeconds(2))
+                        .untilAsserted(() -> assertThat(readRows(source, sessionQuery))
+                                .as("the session with the snapshot")
+                                .isEmpty());
+            } finally {
+                cluster.resumeNode(ownerId);
+                await().atMost(TIMEOUT)
+                        .until(() -> cluster.getOwnerNode(databaseName).equals(ownerId));
+            }
+        }
+    }
+
+    @Test
     void holdsASnapshotBeyondThePublishersTransactionTimeout() throws Exception {
         subscribeToFilteredOrders();
         try (Connection lockHolder = postgres.connect(databaseName)) {
