@@ -34,23 +34,29 @@ and a `RANGE` offset. A model-run developer then compared lookups of extreme hid
 - A file with `infinity` is never pruned, so each search for outliers read the column. The search is now a count, which gets a summary. It excludes infinity with `<>`, because a second bound left the count without a summary.
 - `DateRangeChecks.traceValue` took exponential time on nested branches. It now traces each operation once, and chooses the fence after 500.
 
-**Open.** A hidden group can decide the error of a fallible aggregate, such as `sum(amount / quantity)`, or of a column below `DISTINCT`, `UNION` or a window. Such a view keeps its fence, so a lookup scans, and fails on another visible group.
-Hoisting was tried on it, and moves only the expressions above the aggregate. Running the unfenced plan after an error of the fenced one would identify the hidden group again.
-`QueryKnownIssuesTest.lookupInAFencedViewSkipsTheAggregatesOfOtherGroups` is expected to fail.
+**Fourth fix.** A model-run tester of the third fix found more lookups that 6df2cec6 answers, and that failed on another row. Each rewrite yields an equivalent view, on which the analysis runs again.
 
-A model-run tester of the third fix found three more queries that 6df2cec6 answers, and that now fail for a role with hidden rows. No fix has been tried, and the causes come from reading the code.
+- A subquery column of a `UNION ALL` branch stayed below the fence. Hoisting now moves it. In any query, a deferred subquery that no one reads is dropped from the branches.
+- A subquery column was not hoisted if any join had it as a key, even the reader's. Only the joins below the barrier count now.
+- `GroupFilters` moves a leakproof filter on grouping or partition keys below the fallible aggregate, if no fence then remains. It passes no barrier that hides rows: anyone can create the outer view, and its condition would select a row below that fence.
 
-- A lookup in a view over a `UNION ALL` view fails on another row if a branch has a fallible subquery column. `UnionDeferral.staysInBranches` keeps the subquery below the fence.
-  `QueryKnownIssuesTest.lookupInAViewOverUnionAllSkipsTheSubqueriesOfOtherRows` is expected to fail.
-- A join on a subquery column of an outer-joined inner view gives 21000 from a hidden row, whichever key is looked up. `ProjectionSplitter.isMovable` never hoists a subquery that is a join key.
-  `QueryKnownIssuesTest.joinOnASubqueryColumnOfANestedViewSkipsHiddenRows` is expected to fail.
-- A `LATERAL` lookup in a `security_barrier` view with a volatile condition, over a table with a policy, computes a fallible column for another visible row. It has no test, and its cause is unknown.
+About 5,000 generated lookups, on both executors, gave no new error, no changed answer, and no outcome that told a hidden key from a missing one.
+
+**Open.** A hidden group can still decide the error of a fallible aggregate, such as `sum(amount / quantity)`, or of a column below `DISTINCT`, `UNION` or a window: if the outer view joins it, filters on more than its keys, or if the inner view removes rows itself.
+Such a view keeps its fence, so a lookup scans, and fails on another visible group. Hoisting moves only the expressions above the aggregate. Running the unfenced plan after an error of the fenced one would identify the hidden group again.
+`QueryKnownIssuesTest.lookupInAJoiningViewSkipsTheAggregatesOfOtherGroups` is expected to fail.
+
+- A lookup also fails on another row if the view groups a subquery column of a `UNION ALL` view that it filters. The cause was not examined.
+- A subquery column that reads a `WITH` table must stay in that table's scope, so it is computed before the enclosing query removes rows. On the general executor, that affects every role, below a join or a condition that is not leakproof.
+  Moving the `WITH` above its consumer was not tried. `QueryKnownIssuesTest.subqueryColumnOverACommonTableSkipsRemovedRows` is expected to fail.
+- The tester reported that a `LATERAL` lookup in a `security_barrier` view with a volatile condition, over a table with a policy, computes a fallible column for another visible row. Its statement was not kept.
+  Over 20 forms of the lookup, with 4 policies and 6 conditions, did not show that on b697452f or after the fourth fix, so it has no test.
 
 **Limit.** The analysis assumes that a column of up to 2,000 nodes is deferred, although `ProjectionSplitter` applies that limit after inlining other columns. Exhaustion of memory or time is not classified.
 
 **Cost.** A fenced key lookup is a scan: 0.7 s instead of 1 ms on 2 million rows. It also fails where PostgreSQL's lookup skips the failing row. A function without a failure rule causes a fence even if it cannot fail.
 A policy that casts a setting costs one further query for each statement, and an uncorrelated subquery that can fail runs twice.
 A date operation costs two searches for each column and statement. On 2 million rows, a view with two such columns answered a warm key lookup in 1.5 to 7 ms, and before in 1.5 to 5 ms, on a busy machine; the first lookup took 0.9 s instead of 0.2 s, since it loads the columns.
-A view is fenced if it joins or filters an inner view with a fallible aggregate, even if the reader omits that column.
+A view is fenced if it joins an inner view with a fallible aggregate, or filters it on more than its keys, even if the reader omits that column.
 
 **Test.** `ViewErrorTest` and `ExtremeHiddenRowTest` for the errors, and `PolicySearchTest` and `NestedViewLookupTest` for the searches. `TotalFunctionTest` runs every leakproof call and cast on the extreme values of its types, and shows that the date operations fail only at the ends of their range.

@@ -107,6 +107,25 @@ class ExtremeHiddenRowTest extends EngineTestBase {
                 "SELECT id, value FROM codes JOIN tenants USING (tenant)"));
     }
 
+    /** The inner view of the last three hides rows itself, so the condition of the outer one must not pass its fence. */
+    @Test
+    void movedFiltersAndSubqueriesIdentifyNoRow() {
+        local.execute("""
+                CREATE VIEW positive_codes AS SELECT id, tenant, max(code::int) AS value FROM samples WHERE code::int > 0 GROUP BY id, tenant;
+                CREATE VIEW subquery_codes AS SELECT id, tenant, (SELECT code::int FROM tenants GROUP BY tenant) AS value FROM samples
+                    UNION ALL SELECT id, tenant, tenant FROM samples""");
+        assertSameOutcomes(Stream.of(
+                "SELECT id, value FROM codes WHERE tenant = 1",
+                "SELECT id, value FROM codes WHERE tenant + 0 = 1",
+                "SELECT id, value FROM codes WHERE tenant = 1 OR value = 7",
+                "SELECT id, value FROM sums WHERE id < 2",
+                "SELECT id, value FROM subquery_codes WHERE tenant = 1",
+                "SELECT id, value FROM subquery_codes JOIN tenants USING (tenant)",
+                "SELECT id, value FROM positive_codes WHERE tenant = 1",
+                "SELECT id, value FROM positive_codes WHERE id = 2",
+                "SELECT id, value FROM positive_codes WHERE id < 5"));
+    }
+
     private void assertSameOutcomes(Stream<String> viewQueries) {
         SoftAssertions softly = new SoftAssertions();
         viewQueries.forEach(query -> {

@@ -66,6 +66,46 @@ class NestedViewLookupTest extends EngineTestBase {
         assertThat(fences).isNotEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "amount", "(SELECT amount / quantity FROM customers c WHERE c.id = orders.id)"})
+    void subqueryOfUnionAllCausesNoFence(String otherPrice) {
+        local.execute("""
+                CREATE VIEW prices AS
+                    SELECT id, active, (SELECT amount / quantity FROM customers c WHERE c.id = orders.id) AS price FROM orders
+                    UNION ALL SELECT 100, active, %s FROM orders""".formatted(otherPrice));
+        assertLookupSucceeds("SELECT * FROM prices WHERE active");
+        assertLookupSucceeds("SELECT * FROM prices JOIN customers USING (id)");
+        assertThat(reader.query("SELECT price FROM visible WHERE id = 5 AND price > 0"))
+                .containsExactly("5");
+        assertThat(fences).isEmpty();
+    }
+
+    @Test
+    void unusedSubqueryOfUnionAllIsNotComputed() {
+        for (String setting : List.of("on", "off")) {
+            local.execute("SET enable_local_executor = " + setting);
+            assertThat(local.queryValue("""
+                    SELECT count(*) FROM (
+                        SELECT id, (SELECT amount / quantity FROM customers c WHERE c.id = orders.id) FROM orders
+                        UNION ALL SELECT id, 0 FROM orders) prices""")).isEqualTo("20");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, sum(amount / quantity) FROM orders GROUP BY id",
+                "SELECT id, sum(amount / quantity) OVER (PARTITION BY id) FROM orders"
+            })
+    void filterOnGroupKeysCausesNoFence(String innerQuery) {
+        local.execute("CREATE VIEW prices AS " + innerQuery);
+        reader.execute("SET app.id = '10'");
+        local.execute("SET app.id = '10'");
+        assertLookupSucceeds("SELECT * FROM prices WHERE id < 10");
+        assertLookupSucceeds("SELECT * FROM prices WHERE id <> current_setting('app.id')::int");
+        assertThat(fences).isEmpty();
+    }
+
     @Test
     void columnKeepsItsCommonTable() {
         assertLookupSucceeds("""

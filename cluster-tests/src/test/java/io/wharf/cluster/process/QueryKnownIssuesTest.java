@@ -255,7 +255,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "division by zero")
     void lookupInAFencedViewSkipsTheAggregatesOfOtherGroups() throws SQLException {
         cluster.executeSql("ingest-0", "CREATE ROLE price_reader");
         cluster.executeSql("ingest-0", """
@@ -295,7 +294,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "division by zero")
     void lookupInAViewOverUnionAllSkipsTheSubqueriesOfOtherRows() throws SQLException {
         cluster.executeSql("ingest-0", "CREATE ROLE sale_reader");
         cluster.executeSql("ingest-0", """
@@ -312,7 +310,6 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "more than one row returned")
     void joinOnASubqueryColumnOfANestedViewSkipsHiddenRows() throws SQLException {
         cluster.executeSql("ingest-0", "CREATE ROLE route_reader");
         cluster.executeSql("ingest-0", """
@@ -328,6 +325,30 @@ class QueryKnownIssuesTest {
                         "route_reader",
                         "SELECT region FROM active_routes r JOIN hubs ON hubs.id = route_region WHERE r.id = 1"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "division by zero")
+    void lookupInAJoiningViewSkipsTheAggregatesOfOtherGroups() throws SQLException {
+        cluster.executeSql("ingest-0", "CREATE ROLE cost_reader");
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE parts AS SELECT id, 10 AS amount, id - 1 AS quantity FROM generate_series(1, 2) id;
+                CREATE TABLE listed_parts AS SELECT id FROM parts;
+                CREATE VIEW unit_costs AS SELECT id, sum(amount / quantity) AS cost FROM parts GROUP BY id;
+                CREATE VIEW listed_costs AS SELECT * FROM unit_costs JOIN listed_parts USING (id);
+                GRANT SELECT ON listed_costs TO cost_reader""");
+        assertThat(queryValueAsRole("cost_reader", "SELECT cost FROM listed_costs WHERE id = 2"))
+                .isEqualTo("10");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "division by zero")
+    void subqueryColumnOverACommonTableSkipsRemovedRows() throws SQLException {
+        assertThat(queryValue("""
+                SELECT share FROM (
+                    WITH totals AS MATERIALIZED (SELECT n AS k, 10 AS total FROM generate_series(1, 2) n)
+                    SELECT id, (SELECT total / (2 - id) FROM totals WHERE k = id) AS share FROM generate_series(1, 2) id) shares
+                WHERE id + 0 = 1""")).isEqualTo("10");
     }
 
     private static String queryValueAsRole(String role, String sql) throws SQLException {

@@ -98,9 +98,10 @@ public final class BarrierFences {
         if (!analysis.failsOnValues() && analysis.getOutlierSearches().isEmpty()) {
             return barrier;
         }
-        DeferredRows rows = ColumnDeferral.hoistColumns(barrier, usage.get());
+        DeferredRows hoisted = ColumnDeferral.hoistColumns(barrier, usage.get());
+        DeferredRows rows = new DeferredRows(lowerGroupFilter(hoisted.rows()), hoisted.definitions());
         if (rows.definitions().isEmpty()) {
-            // The rewrite may still have replaced a fallible column that the reader omits by NULL.
+            // The rewrite may still have moved a filter, or replaced a fallible column that the reader omits by NULL.
             BarrierAnalysis remaining = new BarrierAnalysis((Plan.SecurityBarrier) rows.rows());
             if (remaining.failsOnValues() == analysis.failsOnValues()
                     && remaining.getOutlierSearches().equals(analysis.getOutlierSearches())) {
@@ -108,6 +109,15 @@ public final class BarrierFences {
             }
         }
         return rows.computeColumns(barrier.outputs(), usage.get()).selectOutputs(barrier.outputs());
+    }
+
+    /** Applies {@link GroupFilters} only if that removes the need for any fence in {@code barrier}. */
+    private static Plan lowerGroupFilter(Plan barrier) {
+        if (!failsOnValues(barrier)) {
+            return barrier;
+        }
+        Plan lowered = GroupFilters.lowerFilter(barrier);
+        return Plans.containsNode(lowered, node -> needsFence(node, Scope.FALLIBLE_BARRIERS)) ? barrier : lowered;
     }
 
     /** Returns whether {@code plan} has a barrier that may remove rows. */

@@ -2,6 +2,7 @@ package io.wharf.optimizer.placement;
 
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import io.wharf.optimizer.rewrite.LiveSymbols;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Fallibility;
@@ -39,19 +40,26 @@ final class ColumnDeferral {
     /** The executors recognize the copies of a subquery, which must choose the same rows among ties, by their equality. */
     private final Map<Plan, Plan> rewrittenSubqueries = new HashMap<>();
 
-    private ColumnDeferral(SymbolUsage usage, @Nullable Speculation speculation, boolean isHoisting) {
+    /** Tells whether a join that a deferred column would reach may have that column in its key. */
+    private final Predicate<Symbol> isJoinKey;
+
+    private ColumnDeferral(
+            SymbolUsage usage, @Nullable Speculation speculation, boolean isHoisting, Predicate<Symbol> isJoinKey) {
+        this.isJoinKey = isJoinKey;
         this.usage = usage;
         this.isHoisting = isHoisting;
         this.speculation = speculation;
     }
 
     static Plan deferColumns(Plan plan, SymbolUsage usage, @Nullable Speculation speculation) {
-        return new ColumnDeferral(usage, speculation, false).rewriteQuery(plan);
+        return new ColumnDeferral(usage, speculation, false, usage::isReadByJoinKey).rewriteQuery(plan);
     }
 
     /** Returns a barrier with the rows of {@code barrier}, and the columns that can be computed above it, where they read no hidden row. */
     static DeferredRows hoistColumns(Plan.SecurityBarrier barrier, SymbolUsage usage) {
-        return new ColumnDeferral(usage, null, true).rewriteNode(barrier, Set.of(), false);
+        // The columns are computed directly above the barrier, so they reach only the joins below it.
+        return new ColumnDeferral(usage, null, true, LiveSymbols.findJoinKeySymbols(barrier)::contains)
+                .rewriteNode(barrier, Set.of(), false);
     }
 
     private Plan rewriteQuery(Plan query) {
@@ -108,7 +116,7 @@ final class ColumnDeferral {
             case Plan.Join join -> rewriteJoin(join, required, isRepeated);
             case Plan.SetOperation union
             when UnionDeferral.isUnionAll(union) && !required.containsAll(union.outputs()) ->
-                new UnionDeferral(union, usage)
+                new UnionDeferral(union, usage, isHoisting)
                         .deferColumns(required, (branch, symbols) -> rewriteNode(branch, symbols, isRepeated));
             case Plan.With with -> {
                 List<Plan.CommonTable> tables =
@@ -142,7 +150,7 @@ final class ColumnDeferral {
         for (Plan.Assignment assignment : project.assignments()) {
             if (usage.isLive(assignment.symbol())
                     && (required.contains(assignment.symbol())
-                            || !ProjectionSplitter.isMovable(assignment, usage, isHoisting))) {
+                            || !ProjectionSplitter.isMovable(assignment, usage, isHoisting, isJoinKey))) {
                 fixedSymbols.add(assignment.symbol());
                 requiredInputs.addAll(SymbolUsage.findUnconditionalReads(assignment.expression()));
             }

@@ -242,12 +242,16 @@ record PredicatePlacement(SymbolUsage usage) {
                 .toList();
     }
 
-    /** Returns the guards that read only keys of all {@code groupings}, and cannot tell apart values that are grouped as equal, such as 1.0 and 1.00. */
     private static List<Guard> selectKeyGuards(List<Guard> guards, List<List<Symbol>> groupings) {
         return guards.stream()
-                .filter(guard -> Expressions.getReferencedSymbols(guard.condition).stream()
-                        .allMatch(symbol -> Vectors.hasExactEquality(symbol.type())
-                                && groupings.stream().allMatch(keys -> keys.contains(symbol))))
+                .filter(guard -> readsOnlyKeys(guard.condition, groupings))
                 .toList();
+    }
+
+    /** Returns whether {@code condition} reads only keys of all {@code groupings}, and cannot tell apart values that are grouped as equal, such as 1.0 and 1.00. */
+    static boolean readsOnlyKeys(Expression condition, List<List<Symbol>> groupings) {
+        return Expressions.getReferencedSymbols(condition).stream()
+                .allMatch(symbol -> Vectors.hasExactEquality(symbol.type())
+                        && groupings.stream().allMatch(keys -> keys.contains(symbol)));
     }
 }

@@ -44,7 +44,8 @@ final class ProjectionSplitter {
     }
 
     /** A move changes how a subquery is joined. So it moves only if {@code isHoisting} or if it divides, converts or reads a fallible column, and never into the key of a join. */
-    static boolean isMovable(Plan.Assignment assignment, SymbolUsage usage, boolean isHoisting) {
+    static boolean isMovable(
+            Plan.Assignment assignment, SymbolUsage usage, boolean isHoisting, Predicate<Symbol> isJoinKey) {
         Expression value = assignment.expression();
         return Expressions.isRepeatable(value)
                 || (Determinism.isRepeatable(value)
@@ -55,7 +56,7 @@ final class ProjectionSplitter {
                                                 .anyMatch(Fallibility::mayRejectInput))
                                 || Expressions.getReferencedSymbols(value).stream()
                                         .anyMatch(usage::hasFallibleDefinition))
-                        && !usage.isReadByJoinKey(assignment.symbol()));
+                        && !isJoinKey.test(assignment.symbol()));
     }
 
     /**

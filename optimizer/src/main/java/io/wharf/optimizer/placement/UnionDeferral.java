@@ -42,11 +42,16 @@ final class UnionDeferral {
 
     private final Plan.SetOperation union;
     private final SymbolUsage usage;
+
+    /** Whether a subquery that its branch defers also leaves the union. */
+    private final boolean defersSubqueries;
+
     private final List<Branch> branches = new ArrayList<>();
     private final Map<Slot, Symbol> slotSymbols = new HashMap<>();
     private final Set<Symbol> newOutputs = new LinkedHashSet<>();
 
-    UnionDeferral(Plan.SetOperation union, SymbolUsage usage) {
+    UnionDeferral(Plan.SetOperation union, SymbolUsage usage, boolean defersSubqueries) {
+        this.defersSubqueries = defersSubqueries;
         this.union = union;
         this.usage = usage;
     }
@@ -96,12 +101,12 @@ final class UnionDeferral {
 
     /** A condition on a CASE over the branches would reach no index, and prune no file, of a branch that stores the column. */
     private boolean staysInBranches(int outputIndex) {
-        List<Expression> values =
-                branches.stream().map(branch -> branch.getValue(outputIndex)).toList();
-        return !values.stream().allMatch(Expressions::isRepeatable)
-                || (branches.stream()
-                                .anyMatch(branch -> isStoredColumn(branch.getValue(outputIndex), branch.input.rows()))
-                        && usage.isReadByCondition(union.outputs().get(outputIndex)));
+        Symbol output = union.outputs().get(outputIndex);
+        if (!branches.stream().allMatch(branch -> Expressions.isRepeatable(branch.getValue(outputIndex)))) {
+            return !defersSubqueries && usage.isLive(output);
+        }
+        return branches.stream().anyMatch(branch -> isStoredColumn(branch.getValue(outputIndex), branch.input.rows()))
+                && usage.isReadByCondition(output);
     }
 
     /** Returns whether {@code value} may be a column of a table that {@code rows} passes on. */
