@@ -56,5 +56,5 @@ after two of the four switches, and up to 0.36 s before any. There was no run wi
 
 ## Data on S3
 
-The [first measurement](../docs/s3.md#latency-with-a-data-bucket) misses the target of 1.2 times the built-in store's ingest p99: 2.1 times before the MERGE, and 3.5 from its start. The cause was not profiled.
+The [first measurement](bugs/memory-and-overload/dashboards-wait-with-data-bucket.md) misses the target of 1.2 times the built-in store's ingest p99: 2.1 times before the MERGE, and 3.5 from its start. The cause was not profiled.
 MinIO shared the nodes' cores and disk, which may explain why the median rose too. A column load waits for the slowest of many range requests, so hedged reads are the first thing to try.
