@@ -12,13 +12,11 @@ After PostgreSQL 18's warning of an absent publication, the subscription also ch
 
 The copy's snapshot comes from a slot, and has such commits. The checks of table names only report errors, and are repeated.
 
-If the subscription was the only synchronous standby, the commit and the read then waited for each other, and so did the publisher's later commits.
-After the 15 s, a second stream on a temporary copy of the slot now acknowledges the publisher's log. The subscription's own slot does not move, so no change is skipped.
+**Still open:** If the subscription is the only synchronous standby, the commit and the read wait for each other, and so do the publisher's later commits. `last_error` names the setting. Before the fix, the result was the wrong value or the false error.
+Withholding the flush position was tried, and helps only if there is another standby. Reading the row's earlier version was rejected, because the change does not have the old key.
+A second stream on a temporary copy of the slot, which acknowledged the waiting commits after 15 s, was built in edab1a98 and passed the test. It was removed: the publisher's client was told that a standby has a commit that none has,
+which turns an outage into a possible loss. No order of events lets Wharf store that transaction first, because the stream lacks the value, and queries see it only after the acknowledgement. `REPLICA IDENTITY FULL` avoids the read.
 
-No order of events lets Wharf store that transaction first: the stream lacks the value, and queries see it only after the acknowledgement.
-Withholding the flush position helps only if there is another standby. Reading the row's earlier version was rejected, because the change does not have the old key.
+**Cost:** A row that enters a row filter waits for the publisher's standby.
 
-**Cost:** A row that enters a row filter waits for the publisher's standby. With the subscription as the only one, the publisher's commits stall for 15 s, and are acknowledged before Wharf has them.
-If the publisher's storage is lost before Wharf's commit, so are they. Without a free slot, the wait continues with 55P03. `REPLICA IDENTITY FULL` avoids the read.
-
-**Test:** `SynchronousPublisherTest`.
+**Test:** `SynchronousPublisherTest`. Its `acknowledgesARowThatEntersTheRowFilterAsTheOnlySynchronousStandby` is expected to fail.

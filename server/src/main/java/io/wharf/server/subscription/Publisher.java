@@ -384,19 +384,13 @@ final class Publisher implements AutoCloseable {
 
     ReplicationStream openStream(SubscriptionStore.Entry entry, List<String> publicationNames, long position)
             throws SQLException {
-        return openStream(entry, subscription.getSlotName(), publicationNames, position);
-    }
-
-    ReplicationStream openStream(
-            SubscriptionStore.Entry entry, String slotName, List<String> publicationNames, long position)
-            throws SQLException {
         setTimeout(Math.toIntExact(ReplicationStream.TIMEOUT.toSeconds()));
         runSql("SELECT set_config('application_name', ?, false)", formatApplicationName(entry));
         CopyDual copy = connection
                 .getCopyAPI()
                 .copyDual("START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s')"
                         .formatted(
-                                TableName.quoteName(slotName),
+                                TableName.quoteName(subscription.getSlotName()),
                                 formatPosition(position),
                                 TableName.quoteNames(publicationNames).replace("'", "''")));
         return new ReplicationStream(copy, new MessageInput(connection, copy));

@@ -4,7 +4,6 @@ import com.google.common.base.Splitter;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.server.subscription.ChangeDecoder.RowChange;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads values from one snapshot of the publisher until the stream has passed it, so that the stream reaches the key that a row has in
@@ -25,8 +22,6 @@ final class SnapshotReader implements AutoCloseable {
     /** An idle standby sends its status every 10 s by default. Only then does it take over as the synchronous one. */
     private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(15);
 
-    private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(3);
-    private static final Logger LOG = LoggerFactory.getLogger(SnapshotReader.class);
     private static final long POLL_NANOS = Duration.ofMillis(5).toNanos();
     private static final long MIN_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -96,9 +91,6 @@ final class SnapshotReader implements AutoCloseable {
         beginSnapshot();
         while (getSnapshot().excludesTransaction(change.transactionId())) {
             if (System.nanoTime() - startNanos >= VISIBILITY_TIMEOUT.toNanos()) {
-                if (acknowledgeWaitingCommits(change.transactionId())) {
-                    return;
-                }
                 throw new WharfException(
                                 SqlState.LOCK_NOT_AVAILABLE,
                                 "cannot read a large value of %s, because the publisher's transaction %s is not visible %d s after its commit"
@@ -107,48 +99,11 @@ final class SnapshotReader implements AutoCloseable {
                                                 Integer.toUnsignedString(change.transactionId()),
                                                 VISIBILITY_TIMEOUT.toSeconds()))
                         .withHint(
-                                "Check the publisher's synchronous standbys. If this subscription is the only one, free a replication slot or change synchronous_standby_names.");
+                                "Check the publisher's synchronous standbys. Its synchronous_standby_names must be satisfied without this subscription.");
             }
             LockSupport.parkNanos(POLL_NANOS);
             beginSnapshot();
         }
-    }
-
-    /**
-     * Acknowledges the publisher's current log through a temporary copy of the slot, and returns whether the snapshot then has
-     * {@code transactionId}. If this subscription is a required synchronous standby, that commit would wait for this read forever.
-     * The subscription's own slot still retains the changes.
-     */
-    private boolean acknowledgeWaitingCommits(int transactionId) {
-        long position = catalog.readFlushPosition();
-        try (Publisher source = new Publisher(entry.definition(), true);
-                ReplicationStream stream = source.openStream(
-                        entry, source.copySlot("pgoutput"), entry.definition().publicationNames(), position)) {
-            stream.confirmPosition(position);
-            // The publisher counts a standby only once it has decoded the log, so the timeout starts then.
-            long progressNanos = System.nanoTime();
-            while (System.nanoTime() - progressNanos < ACKNOWLEDGEMENT_TIMEOUT.toNanos()) {
-                long sentPosition = stream.getSentPosition();
-                if (stream.readPending() != null) {
-                    stream.getInput().releaseMemory();
-                    continue;
-                }
-                if (sentPosition < position) {
-                    progressNanos = System.nanoTime();
-                }
-                beginSnapshot();
-                if (!getSnapshot().excludesTransaction(transactionId)) {
-                    return true;
-                }
-                LockSupport.parkNanos(POLL_NANOS);
-            }
-        } catch (SQLException error) {
-            LOG.warn(
-                    "subscription {} cannot acknowledge the publisher's commits",
-                    entry.definition().name(),
-                    error);
-        }
-        return false;
     }
 
     /** Lets the publisher remove the row versions of the snapshot. */
