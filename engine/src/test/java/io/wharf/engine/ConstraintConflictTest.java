@@ -2,6 +2,7 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import java.util.List;
@@ -221,6 +222,95 @@ class ConstraintConflictTest extends EngineTestBase {
         remote.execute("COMMIT");
         assertThat(remote.query("SELECT note FROM stops WHERE id IN (1, 3) ORDER BY id"))
                 .containsExactly("2", "6");
+    }
+
+    static Stream<Arguments> listChildWrites() {
+        return Sets.cartesianProduct(
+                        ImmutableSet.of("", "DEFERRABLE", "INITIALLY DEFERRED"),
+                        ImmutableSet.of(
+                                "MERGE INTO children c USING staging s ON c.id = s.id WHEN MATCHED THEN UPDATE SET parent_id = s.parent_id"
+                                        + " WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.parent_id)",
+                                "INSERT INTO children TABLE staging ON CONFLICT (id) DO UPDATE SET parent_id = excluded.parent_id",
+                                "INSERT INTO children VALUES (1, 20), (2, 1) ON CONFLICT (id) DO UPDATE SET parent_id = excluded.parent_id",
+                                "UPDATE children SET parent_id = parent_id WHERE parent_id > 0; INSERT INTO children TABLE staging ON CONFLICT DO NOTHING"))
+                .stream()
+                .map(pair -> Arguments.of(pair.toArray()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listChildWrites")
+    void catchUpRefusesToRestoreADeletedOrphan(String options, String sql) {
+        createChildrenWithOrphan(options);
+        executeWithheldBlock(sql);
+        local.execute("DELETE FROM children WHERE id = 1");
+        remote.expectError("COMMIT", options.equals("INITIALLY DEFERRED") ? "23503" : "40001");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            '' # 40001 # DELETE FROM parents WHERE is_expired
+            ON DELETE RESTRICT # 40001 # DELETE FROM parents WHERE is_expired
+            INITIALLY DEFERRED # 23503 # DELETE FROM parents WHERE is_expired
+            INITIALLY DEFERRED # 23503 # DELETE FROM parents WHERE id IN (SELECT id FROM parents WHERE is_expired LIMIT 10)
+            '' # 40001 # UPDATE parents SET code = -code WHERE is_expired
+            INITIALLY DEFERRED # 23503 # UPDATE parents SET code = -code WHERE is_expired
+            """)
+    void catchUpRefusesToRemoveTheNewParentOfAnOrphan(String options, String sqlState, String sql) {
+        createChildrenWithOrphan(options);
+        executeWithheldBlock(sql);
+        insertMissingParent();
+        remote.expectError("COMMIT", sqlState);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            ON DELETE CASCADE # DELETE FROM parents WHERE is_expired
+            ON DELETE CASCADE INITIALLY DEFERRED # DELETE FROM parents WHERE is_expired
+            INITIALLY DEFERRED # DELETE FROM parents WHERE is_expired; DELETE FROM children WHERE parent_id NOT IN (SELECT code FROM parents)
+            """)
+    void catchUpDeletesTheChildrenOfANewParent(String options, String sql) {
+        createChildrenWithOrphan(options);
+        executeWithheldBlock(sql);
+        insertMissingParent();
+        remote.execute("COMMIT");
+        assertThat(remote.query("TABLE children")).containsExactly("2|1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            children # UPDATE children SET note = 0 WHERE id = 1; INSERT INTO children VALUES (3, 1)
+            parents # UPDATE parents SET note = 0 WHERE id = 1; INSERT INTO parents VALUES (20, 20, true)
+            """)
+    void catchUpUnderANotValidKeyKeepsUnaffectedChanges(String table, String concurrentSql) {
+        createChildrenWithOrphan("");
+        local.execute("CREATE SEQUENCE numbers; ALTER TABLE " + table + " ADD note int");
+        executeWithheldBlock("UPDATE " + table + " SET note = nextval('numbers')");
+        local.execute(concurrentSql);
+        remote.execute("COMMIT");
+        // A complete second run would store a number above 3.
+        assertThat(remote.query("SELECT note <= 3 FROM " + table + " WHERE id = 2"))
+                .containsExactly("true");
+    }
+
+    private void createChildrenWithOrphan(String options) {
+        local.execute("""
+                CREATE TABLE parents (id int PRIMARY KEY, code int UNIQUE, is_expired boolean);
+                INSERT INTO parents VALUES (1, 1, false), (2, 2, true), (3, 3, true);
+                CREATE TABLE children (id int PRIMARY KEY, parent_id int); INSERT INTO children VALUES (1, 20), (2, 1);
+                CREATE TABLE staging (id int PRIMARY KEY, parent_id int); INSERT INTO staging TABLE children;
+                ALTER TABLE children ADD FOREIGN KEY (parent_id) REFERENCES parents (code) %s NOT VALID""".formatted(options));
+    }
+
+    /** Also updates a row that the open block has changed, so that the block must catch up. */
+    private void insertMissingParent() {
+        local.execute("INSERT INTO parents VALUES (20, 20, true); UPDATE parents SET is_expired = false WHERE id = 2");
+    }
+
+    private void executeWithheldBlock(String sql) {
+        remote.execute("BEGIN");
+        for (String statement : Splitter.on(';').split(sql)) {
+            Supplier<TestSession.Result> _ = remote.executeWithheld(statement);
+        }
     }
 
     private void createStopsWithOrphan(String key) {

@@ -607,7 +607,7 @@ public final class Transaction {
     private Workspace rebaseCommit(Workspace changes, DatabaseState newer) {
         Workspace rebased = rebaseChanges(
                 changes, newer, isImplicitWriteBatch() || (log.isPartitionReload() && guardedRelations.isEmpty()));
-        deferredChecks.checkAllKeys(changes.getSnapshot(), rebased);
+        deferredChecks.checkAllKeys(changes, rebased);
         return rebased;
     }
 

@@ -98,7 +98,7 @@ public final class DeferredChecks {
     }
 
     /** Throws 23503 if {@code after} violates a constraint that was deferred. {@code before} violates none. */
-    public void checkAllKeys(DatabaseSnapshot before, Workspace after) {
+    public void checkAllKeys(Workspace before, Workspace after) {
         forEachKey(
                 after.getSnapshot(), _ -> true, (checker, reference) -> checker.checkCatchUp(reference, before, after));
     }

@@ -35,20 +35,21 @@ public final class LoggedWrite implements LoggedStatement {
     private static final int MAX_SLOW_RERUN_COUNT = 2;
     private static final int MAX_RENUMBERED_ROW_COUNT = 10_000;
 
-    /** The workspaces around the last complete run. */
+    /** The workspaces around a complete run or a recomputation. */
     private record Run(Workspace before, Workspace after) {}
 
     private final WriteStatement statement;
     private final boolean inBlock;
     private final boolean keepsRun;
+    /** The last complete run. */
     private @Nullable Run run;
 
     /** The rows of the last run of a COPY. Unlike {@link #run}, they outlast {@link #releaseSnapshot}. */
     private @Nullable InsertedRows copiedRows;
 
     private @Nullable KeyRecomputation recomputation;
-    /** The last result of {@link #recomputation}. */
-    private @Nullable Workspace lastRecomputed;
+    /** The last round of {@link #recomputation}. */
+    private @Nullable Run lastRecomputed;
 
     private @Nullable Predicate<DatabaseState> rowsAreLive;
     private int slowRerunCount;
@@ -86,7 +87,7 @@ public final class LoggedWrite implements LoggedStatement {
     /** Returns whether the statement must run again whole, because a VACUUM FULL up to {@code state} has erased files that its changes use. */
     public boolean inheritsErasedFiles(DatabaseState state) {
         return run != null
-                && Objects.requireNonNullElse(lastRecomputed, run.after).inheritsErasedFiles(state);
+                && Objects.requireNonNullElse(lastRecomputed, run).after.inheritsErasedFiles(state);
     }
 
     /** Exempts the reruns so far from the limit, because they have not lost a conflict with another write. */
@@ -199,13 +200,13 @@ public final class LoggedWrite implements LoggedStatement {
         try {
             current.advanceTo(before.getSnapshot());
             result = recomputeKeys(write, run, current, before);
-            Workspace previous = Objects.requireNonNullElse(lastRecomputed, run.after);
-            after = statement.restoreKeptOrphans(write, run.before, previous, result.workspace());
-            statement.checkRecomputation(write, previous, result);
+            Run previous = Objects.requireNonNullElse(lastRecomputed, run);
+            after = statement.restoreKeptOrphans(write, run.before, previous.after, result.workspace());
+            statement.checkRecomputation(write, previous.before, previous.after, before, result);
             if (storesOrderedValues(write, result) && keepsValueOrder(write)) {
                 throw new RerunRequiredException("takes sequence values in the order of its source");
             }
-            lastRecomputed = after;
+            lastRecomputed = new Run(before, after);
         } catch (RerunRequiredException e) {
             return rerunStatement(
                     before, () -> computeFromScalars(write, current), Objects.requireNonNull(e.getMessage()));
@@ -291,10 +292,7 @@ public final class LoggedWrite implements LoggedStatement {
                     lastRun.after,
                     write.table().id());
             recomputation = new KeyRecomputation(
-                    write,
-                    changes,
-                    current,
-                    workspace -> new ChangeApplier(write, workspace, statement.getReservation(), statement.getScope()));
+                    write, changes, current, workspace -> statement.createRecomputationApplier(write, workspace));
         }
         statement.getReservation().resetUsage();
         try {

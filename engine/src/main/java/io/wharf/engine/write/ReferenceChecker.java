@@ -42,16 +42,38 @@ record ReferenceChecker(QueryExecutor executor, StatementScope scope) {
                 KeptOrphans.appliesTo(reference) ? changes.getKeptOrphans(reference) : null);
     }
 
-    /** As above, for a transaction whose snapshot was {@code before}, which has passed the check, until it caught up. */
-    void checkCatchUp(TableReference reference, DatabaseSnapshot before, Workspace after) {
-        checkReference(reference, before, after.getSnapshot());
+    /** As above, for a transaction whose changes were {@code before}, which have passed the check, until it caught up. */
+    void checkCatchUp(TableReference reference, Workspace before, Workspace after) {
+        checkReference(reference, before.getSnapshot(), after.getSnapshot());
+        if (after.changesTable(reference.parent().id())) {
+            checkRemovedNewKeys(reference, before.getBase(), after.getBase(), after.getSnapshot());
+        }
         if (KeptOrphans.appliesTo(reference)) {
             // The difference cannot tell a new orphan from an old one with the same key.
             ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(after.getSnapshot(), reference);
-            ReferenceSnapshot earlier = current.findEarlierSnapshot(before);
+            ReferenceSnapshot earlier = current.findEarlierSnapshot(before.getSnapshot());
             if (earlier != null && current.differsInOrphans(earlier)) {
                 after.getKeptOrphans(reference).checkUncommittedRows(current);
             }
+        }
+    }
+
+    /**
+     * Throws 23503 if a catch-up from {@code oldInput} to {@code newInput} has removed a new key of the parent that has a child in {@code result}.
+     * The results before and after the catch-up both lack such a key, and both have its children if those were orphans of a NOT VALID foreign key.
+     */
+    void checkRemovedNewKeys(
+            TableReference reference, DatabaseSnapshot oldInput, DatabaseSnapshot newInput, DatabaseSnapshot result) {
+        if (reference.key().state() == ForeignKey.State.VALID) {
+            return;
+        }
+        ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(result, reference);
+        ReferenceSnapshot older = current.findEarlierSnapshot(oldInput);
+        ReferenceSnapshot newer = current.findEarlierSnapshot(newInput);
+        if (older != null && newer != null) {
+            forEachKeyGroup(
+                    consumer -> current.forEachRemovedNewKeyBatch(older, newer, consumer),
+                    keys -> checkUnreferenced(reference, keys, result, ForeignKey.Action.NO_ACTION));
         }
     }
 

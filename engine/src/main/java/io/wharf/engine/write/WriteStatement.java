@@ -386,17 +386,37 @@ public final class WriteStatement {
         }
     }
 
-    /** Throws if only a complete run yields the effects of {@code write}, whose changes {@code result} has moved from {@code previous}. */
-    void checkRecomputation(Write write, Workspace previous, KeyRecomputation.Result result) {
+    /** Returns the applier of one recomputation of {@code write}. It records the keys that {@link #checkRecomputation} checks. */
+    ChangeApplier createRecomputationApplier(Write write, Workspace workspace) {
+        assignedKeys = new AssignedKeys();
+        ChangeApplier applier = new ChangeApplier(write, workspace, reservation, scope);
+        // Even a plain insert needs the record, because a concurrent commit may have removed an orphan with its key.
+        if (lastSchemaChange == null && write.kind() != Write.Kind.DELETE) {
+            applier.recordAssignments(assignedKeys);
+        }
+        return applier;
+    }
+
+    /**
+     * Throws if only a complete run yields the effects of {@code write} on {@code input}. {@code result} has moved the changes that turned
+     * {@code previousInput} into {@code previous}.
+     */
+    void checkRecomputation(
+            Write write, Workspace previousInput, Workspace previous, Workspace input, KeyRecomputation.Result result) {
         ReferenceChecker checker = new ReferenceChecker(executor, scope);
+        DatabaseSnapshot after = result.workspace().getSnapshot();
         for (TableReference reference : result.workspace().listChangedReferences(previous)) {
+            boolean changesParent = reference.parent().id() == write.table().id();
             // No action is deferred, and a new child of a deleted key needs one.
-            boolean mayNeedAction = reference.parent().id() == write.table().id()
+            boolean mayNeedAction = changesParent
                     && reference.key().onDelete() != ForeignKey.Action.NO_ACTION
                     && (write.kind() == Write.Kind.DELETE || write.kind() == Write.Kind.MERGE);
             if (lastSchemaChange != null || !deferral.test(reference, checker) || mayNeedAction) {
-                checker.checkReference(
-                        reference, previous.getSnapshot(), result.workspace().getSnapshot());
+                checker.checkReference(reference, previous.getSnapshot(), after);
+                assignedKeys.checkKeys(reference, after);
+                if (changesParent) {
+                    checker.checkRemovedNewKeys(reference, previousInput.getSnapshot(), input.getSnapshot(), after);
+                }
             }
         }
         if (SourceOrder.needsNumbers(write)

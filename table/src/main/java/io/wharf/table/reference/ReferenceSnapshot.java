@@ -197,6 +197,15 @@ public record ReferenceSnapshot(TableStorage storage, TableReference reference, 
         }
     }
 
+    /** Passes the keys that the parent has gained from {@code oldInput} to {@code newInput}, and lacks here. A batch may be empty. */
+    public void forEachRemovedNewKeyBatch(
+            ReferenceSnapshot oldInput, ReferenceSnapshot newInput, Consumer<RowBatch> consumer) {
+        RowSelection.selectDifference(newInput.parent, oldInput.parent)
+                .forEachBatch(
+                        reference.getParentColumns(),
+                        keys -> consumer.accept(oldInput.selectAbsentKeys(selectAbsentKeys(keys))));
+    }
+
     /** Returns those of {@code keys} that have no NULL, and that the parent lacks. */
     RowBatch selectAbsentKeys(RowBatch keys) {
         BitSet present = findPresentKeys(keys);
