@@ -98,8 +98,15 @@ public final class ExternalBucket implements AutoCloseable {
     public boolean hasText(String key, String text) {
         return sendRequest(key, () -> {
             try {
-                return client.getObjectAsBytes(request -> request.bucket(bucket).key(key))
-                        .asString(StandardCharsets.ISO_8859_1)
+                return ObjectDownload.readObject(
+                                client,
+                                GetObjectRequest.builder()
+                                        .bucket(bucket)
+                                        .key(key)
+                                        .build(),
+                                null)
+                        .content()
+                        .toString(StandardCharsets.ISO_8859_1)
                         .equals(text);
             } catch (NoSuchKeyException _) {
                 return false;

@@ -1,6 +1,9 @@
 package io.wharf.store.s3;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.ObjectStore.Range;
+import io.wharf.store.ObjectStore.StoredObject;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -15,6 +18,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** One download, which continues an interrupted response at its next byte. It restarts if the object has been replaced. */
 final class ObjectDownload {
     private static final int MAX_ATTEMPT_COUNT = 4;
+    static final int RANGE_NOT_SATISFIABLE = 416;
     private static final int BUFFER_BYTES = 64 << 10;
 
     interface Target {
@@ -32,6 +36,16 @@ final class ObjectDownload {
         this.client = client;
         this.request = request;
         this.range = range;
+    }
+
+    /** Like {@link #copyObject}, into the heap. */
+    static StoredObject readObject(S3Client client, GetObjectRequest request, @Nullable Range range) {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        String etag = copyObject(client, request, range, () -> {
+            content.reset();
+            return content;
+        });
+        return new StoredObject(UnsafeByteOperations.unsafeWrap(content.toByteArray()), etag);
     }
 
     /** Copies the non-empty {@code range}, or the whole object if that is null, and returns the object's ETag. */
@@ -57,7 +71,18 @@ final class ObjectDownload {
             try {
                 copyRemainder(output);
                 return etag;
+            } catch (S3Exception e) {
+                if (e.statusCode() != RANGE_NOT_SATISFIABLE || etag.isEmpty()) {
+                    throw e;
+                }
+                // The previous response was complete, unless the 416 is that of a shorter replacement.
+                var _ = client.headObject(
+                        head -> head.bucket(request.bucket()).key(request.key()).ifMatch(etag));
+                return etag;
             } catch (RetryableException e) {
+                if (range != null && receivedBytes == range.length()) {
+                    return etag;
+                }
                 failureCount = receivedBytes > previousBytes ? 0 : failureCount + 1;
                 if (failureCount == MAX_ATTEMPT_COUNT) {
                     throw e;
@@ -68,7 +93,7 @@ final class ObjectDownload {
 
     private void copyRemainder(OutputStream output) throws IOException {
         GetObjectRequest.Builder remainder = request.toBuilder();
-        if (receivedBytes > 0) {
+        if (!etag.isEmpty()) {
             remainder.ifMatch(etag).range("bytes=" + receivedBytes + "-");
         }
         if (range != null) {
@@ -86,6 +111,9 @@ final class ObjectDownload {
                 // Closing alone would read the rest of the response.
                 body.abort();
                 throw e;
+            }
+            if (!RetryPolicy.isFramed(body.response().sdkHttpResponse())) {
+                throw RetryableException.create("the response has no Content-Length, so it may be truncated");
             }
         }
     }

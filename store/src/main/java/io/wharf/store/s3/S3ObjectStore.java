@@ -7,12 +7,10 @@ import com.google.common.collect.Range;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.ByteRanges;
 import io.wharf.store.DataKeys;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
-import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,8 +47,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** {@link ObjectStore} on a general purpose S3 bucket. Data objects have their own connections and {@link RetryPolicy}. */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
-    private static final int RANGE_NOT_SATISFIABLE = 416;
-
     /**
      * "Expect: 100-continue" costs a round trip, so most log entries go without it. The refusal of a body that exceeds the
      * socket buffers would then arrive as a connection reset.
@@ -198,7 +194,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             try {
                 return ByteRanges.sliceContent(downloadBytes(key, range).content(), 0, byteCount);
             } catch (S3Exception e) {
-                if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+                if (e.statusCode() == ObjectDownload.RANGE_NOT_SATISFIABLE) {
                     return ByteString.EMPTY;
                 }
                 throw e;
@@ -207,16 +203,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     private StoredObject downloadBytes(String key, @Nullable Range range) {
-        ByteArrayOutputStream content = new ByteArrayOutputStream();
-        String etag = ObjectDownload.copyObject(
+        return ObjectDownload.readObject(
                 DataKeys.isDataKey(key) ? downloadClient : logReadClient,
                 createGetRequest(key).build(),
-                range,
-                () -> {
-                    content.reset();
-                    return content;
-                });
-        return new StoredObject(UnsafeByteOperations.unsafeWrap(content.toByteArray()), etag);
+                range);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.wharf.store.s3;
 
+import com.google.common.base.Verify;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -11,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A TCP proxy on loopback that truncates the responses to the first requests that match a pattern. */
@@ -21,6 +24,8 @@ final class FaultyProxy implements AutoCloseable {
         DISCONNECT_BEFORE_BODY,
         /** The same, with headers that leave the end of the body to the end of the connection. */
         DISCONNECT_BEFORE_UNFRAMED_BODY,
+        /** Like {@link #DISCONNECT}, after it has removed the response's Content-Length. */
+        DISCONNECT_WITHOUT_LENGTH,
         STALL,
         /** Stops reading the request, and keeps the connection open even after the server has closed it. */
         STALL_REQUEST
@@ -36,7 +41,7 @@ final class FaultyProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicInteger matchCount = new AtomicInteger();
-    private final Fault fault;
+    private volatile Fault fault;
 
     FaultyProxy(URI serverEndpoint, Fault fault) throws IOException {
         this.fault = fault;
@@ -50,6 +55,12 @@ final class FaultyProxy implements AutoCloseable {
                 startTask(() -> forwardRequests(client, serverEndpoint));
             }
         });
+    }
+
+    /** Replaces the fault, and resets the count of matches. */
+    void setFault(Fault newFault) {
+        fault = newFault;
+        matchCount.set(0);
     }
 
     URI getEndpoint() {
@@ -67,14 +78,13 @@ final class FaultyProxy implements AutoCloseable {
     }
 
     private void forwardRequests(Socket client, URI serverEndpoint) throws IOException {
-        Pattern requestPattern = Pattern.compile(fault.requestPattern());
         try (client;
                 Socket server = new Socket(serverEndpoint.getHost(), serverEndpoint.getPort())) {
             AtomicLong remainingBytes = new AtomicLong(Long.MAX_VALUE);
             startTask(() -> forwardResponses(server, client, remainingBytes));
             byte[] buffer = new byte[1 << 16];
             for (int length; (length = client.getInputStream().read(buffer)) >= 0; ) {
-                if (requestPattern
+                if (Pattern.compile(fault.requestPattern())
                                 .matcher(new String(buffer, 0, length, StandardCharsets.ISO_8859_1))
                                 .lookingAt()
                         && matchCount.incrementAndGet() <= fault.requestCount()) {
@@ -103,6 +113,12 @@ final class FaultyProxy implements AutoCloseable {
                                     .getBytes(StandardCharsets.ISO_8859_1));
                     return;
                 }
+                if (fault.action() == Action.DISCONNECT_WITHOUT_LENGTH
+                        && remainingBytes.get() == fault.responseBytes()) {
+                    byte[] response = removeLength(new String(buffer, 0, length, StandardCharsets.ISO_8859_1), server);
+                    client.getOutputStream().write(response, 0, (int) Math.min(fault.responseBytes(), response.length));
+                    return;
+                }
                 int forwardedLength = Math.clamp(remainingBytes.getAndAdd(-length), 0, length);
                 client.getOutputStream().write(buffer, 0, forwardedLength);
                 if (forwardedLength < length && fault.action() == Action.DISCONNECT) {
@@ -113,6 +129,16 @@ final class FaultyProxy implements AutoCloseable {
                 holdStalledConnection();
             }
         }
+    }
+
+    /** Returns the whole response that begins with {@code prefix}, which includes its headers, without its Content-Length. */
+    private static byte[] removeLength(String prefix, Socket server) throws IOException {
+        Matcher header = Pattern.compile("Content-Length: (\\d+)").matcher(prefix);
+        Verify.verify(header.find(), "the response has no Content-Length: %s", prefix);
+        int responseLength = prefix.indexOf("\r\n\r\n") + 4 + Integer.parseInt(header.group(1));
+        return Bytes.concat(
+                header.replaceFirst("Connection: close").getBytes(StandardCharsets.ISO_8859_1),
+                server.getInputStream().readNBytes(responseLength - prefix.length()));
     }
 
     private void holdStalledConnection() {

@@ -1,6 +1,7 @@
 package io.wharf.store.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -16,14 +17,17 @@ import io.wharf.store.s3.S3ServiceProxy.Treatment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,6 +38,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -142,6 +147,16 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 config, S3ObjectStore.createClientBuilder(config).endpointOverride(proxy.getEndpoint()));
     }
 
+    private static ExternalBucket createProxiedBucket(FaultyProxy proxy) {
+        return new ExternalBucket(new S3Config(
+                config.bucket(),
+                "",
+                config.region(),
+                proxy.getEndpoint(),
+                config.accessKeyId(),
+                config.secretAccessKey()));
+    }
+
     private static S3ObjectStore createStoreWithLiteralPrefix(String keyPrefix) {
         return new S3ObjectStore(config.withKeyPrefix(keyPrefix), S3ObjectStore.createClientBuilder(config));
     }
@@ -232,13 +247,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
         String lastRequestPattern = sizeBytes > FileUploader.MIN_PART_BYTES ? "POST \\S*uploadId=" : "PUT ";
         try (FaultyProxy proxy =
                         new FaultyProxy(config.endpoint(), new Fault(lastRequestPattern, 1, 0, Action.DISCONNECT));
-                ExternalBucket bucket = new ExternalBucket(new S3Config(
-                        config.bucket(),
-                        "",
-                        config.region(),
-                        proxy.getEndpoint(),
-                        config.accessKeyId(),
-                        config.secretAccessKey()))) {
+                ExternalBucket bucket = createProxiedBucket(proxy)) {
             assertThat(bucket.uploadFileIfAbsent("export-" + sizeBytes, sourceFile))
                     .isTrue();
             assertThat(proxy.getMatchCount()).isGreaterThan(1);
@@ -287,6 +296,86 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             proxiedStore.putFile(key, sourceFile);
             assertThat(proxiedStore.listAllObjects("xml/")).hasSize(1);
             assertThat(proxy.getMatchCount()).isGreaterThan(1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISCONNECT", "DISCONNECT_WITHOUT_LENGTH"})
+    void readsWholeObjectAfterTruncatedResponse(Action action) throws IOException {
+        for (int sizeBytes : new int[] {0, 300}) {
+            ByteString content = createRandomContent(sizeBytes);
+            String etag = store.putObject("whole", content);
+            runWithTruncatedResponses(
+                    "GET ",
+                    action,
+                    (proxiedStore, _) -> assertThat(proxiedStore.getObject("whole"))
+                            .contains(new ObjectStore.StoredObject(content, etag)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1000})
+    void readsWholeRangeAfterTruncatedResponseWithoutLength(int length) throws IOException {
+        ByteString content = createRandomContent(300);
+        store.putObject("whole-range", content);
+        runWithTruncatedResponses(
+                "GET ",
+                Action.DISCONNECT_WITHOUT_LENGTH,
+                (proxiedStore, _) -> assertThat(proxiedStore.getRange("whole-range", 7, length))
+                        .contains(content.substring(7, Math.min(7 + length, content.size()))));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DISCONNECT", "DISCONNECT_WITHOUT_LENGTH"})
+    void reportsAbsenceAfterTruncatedResponse(Action action) throws IOException {
+        runWithTruncatedResponses(
+                "GET ",
+                action,
+                (proxiedStore, _) ->
+                        assertThat(proxiedStore.getObject("absent")).isEmpty());
+    }
+
+    @Test
+    void returnsEtagOfConditionalWriteAfterTruncatedResponse() throws IOException {
+        runWithTruncatedResponses("PUT ", Action.DISCONNECT, (proxiedStore, _) -> {
+            String key = "truncated-put/" + UUID.randomUUID();
+            assertThat(proxiedStore.putObjectIfAbsent(key, CONTENT))
+                    .contains(store.getObject(key).orElseThrow().etag());
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"listObjects", "openRange", "hasText"})
+    void readsAUsersWholeFileAfterTruncatedResponseWithoutLength(String operation) throws IOException {
+        String text = "1,one\n".repeat(50);
+        String etag = store.putObject("users-file", ByteString.copyFromUtf8(text));
+        ExternalBucket.Entry entry =
+                new ExternalBucket.Entry(config.keyPrefix() + "users-file", etag.replace("\"", ""), text.length());
+        runWithTruncatedResponses("GET ", Action.DISCONNECT_WITHOUT_LENGTH, (_, bucket) -> {
+            switch (operation) {
+                case "listObjects" ->
+                    assertThat(bucket.listObjects(entry.key(), 10)).containsExactly(entry);
+                case "openRange" ->
+                    assertThat(bucket.openRange(entry, 0, entry.sizeBytes()))
+                            .hasBinaryContent(text.getBytes(StandardCharsets.US_ASCII));
+                default -> assertThat(bucket.hasText(entry.key(), text)).isTrue();
+            }
+        });
+    }
+
+    /** Runs {@code check} repeatedly, and truncates the first response that matches at another offset each time. */
+    private static void runWithTruncatedResponses(
+            String requestPattern, Action action, BiConsumer<S3ObjectStore, ExternalBucket> check) throws IOException {
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault(requestPattern, 0, 0, action));
+                S3ObjectStore proxiedStore = createProxiedStore(proxy);
+                ExternalBucket bucket = createProxiedBucket(proxy)) {
+            for (int responseBytes = 0; responseBytes < 900; responseBytes += 29) {
+                proxy.setFault(new Fault(requestPattern, 1, responseBytes, action));
+                assertThatCode(() -> check.accept(proxiedStore, bucket))
+                        .as("responseBytes = %d", responseBytes)
+                        .doesNotThrowAnyException();
+                assertThat(proxy.getMatchCount()).isPositive();
+            }
         }
     }
 
