@@ -61,6 +61,18 @@ public final class JsonObjects {
         return store.getObject(key).map(object -> decodeValue(key, object.content(), type));
     }
 
+    /** Like {@link #readValue}, for a caller that discards a damaged object. It throws XX001 only if a second read is damaged too. */
+    public <T> Optional<T> readValueConfirmingDamage(String key, Class<T> type) {
+        try {
+            return readValue(key, type);
+        } catch (WharfException e) {
+            if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
+                throw e;
+            }
+            return readValue(key, type);
+        }
+    }
+
     public void writeValue(String key, Object value) {
         store.putObject(key, encodeValue(value));
     }

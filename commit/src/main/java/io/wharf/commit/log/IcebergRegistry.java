@@ -148,7 +148,7 @@ public final class IcebergRegistry {
     /** An inventory is derived data, so a missing one is empty. */
     public Inventory readInventory(Publication publication) {
         return Optional.ofNullable(publication.inventoryKey)
-                .flatMap(inventoryKey -> objects.readValue(inventoryKey, Inventory.class))
+                .flatMap(inventoryKey -> objects.readValueConfirmingDamage(inventoryKey, Inventory.class))
                 .orElse(Inventory.EMPTY);
     }
 

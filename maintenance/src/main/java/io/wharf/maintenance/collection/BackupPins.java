@@ -83,7 +83,7 @@ public final class BackupPins implements AutoCloseable {
     static Map<String, NodePins> readPins(ObjectStore store) {
         try {
             return new JsonObjects(store)
-                    .readValue(KEY, StoredPins.class)
+                    .readValueConfirmingDamage(KEY, StoredPins.class)
                     .orElse(StoredPins.EMPTY)
                     .pinsByBackupId();
         } catch (WharfException exception) {

@@ -3,6 +3,7 @@ package io.wharf.maintenance.collection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodePins;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +68,31 @@ class PinReaderTest {
             assertThat(readPinsAfter(Duration.ofSeconds(1))).isEmpty();
             assertThat(BackupPins.readPins(store)).isEmpty();
         }
+    }
+
+    @Test
+    void keepsThePinsOfABackupAfterOneTruncatedRead() {
+        AtomicBoolean truncatesNextRead = new AtomicBoolean();
+        InMemoryObjectStore truncatingStore = new InMemoryObjectStore() {
+            @Override
+            public synchronized Optional<StoredObject> getObject(String key) {
+                return super.getObject(key)
+                        .map(object -> truncatesNextRead.getAndSet(false)
+                                ? new StoredObject(object.content().substring(0, 10), object.etag())
+                                : object);
+            }
+        };
+        BackupPins.replacePins(truncatingStore, "backup", PINS);
+        truncatesNextRead.set(true);
+        assertThat(BackupPins.readPins(truncatingStore)).containsValue(PINS);
+        assertThat(BackupPins.readPins(truncatingStore)).containsValue(PINS);
+    }
+
+    @Test
+    void deletesThePinsOfBackupsIfTheirObjectIsDamaged() {
+        store.putObject("catalog/backup-pins", ByteString.copyFromUtf8("{"));
+        assertThat(BackupPins.readPins(store)).isEmpty();
+        assertThat(store.getObject("catalog/backup-pins")).isEmpty();
     }
 
     @Test
