@@ -34,4 +34,4 @@ A refusal would not restore a file either. What remains is that a missing object
 
 A second model-run developer checked the argument, and read how absent objects are handled. `ObjectTransfers` throws for each absent data file, index or chunk. The collector marks a listed object only if the state does not refer to it, so an unlisted one changes no mark. `HistoryReader` skips an incomplete checkpoint, replays the log from an earlier one, and otherwise throws 72000.
 
-One untested case remains. If the manifest at the floor is absent, and a retried put has left a second one of the same version, `LiveDatabaseCollector.backdateMarks` keeps only the chunks of the second. Chunks of past checkpoints may then be deleted before their retention ends. The current checkpoint and the data files are not affected.
+That reading found one exception, which is fixed: [a duplicate of the missing manifest at the floor](duplicate-floor-manifest.md).

@@ -11,7 +11,10 @@ import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.Checkpoints;
+import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.IcebergRegistry;
+import io.wharf.commit.log.LogHead;
+import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.ClusterFormat;
@@ -465,10 +468,41 @@ class GarbageCollectionTest extends InProcessCluster {
         assertThat(listDataKeys()).doesNotContainAnyElementsOf(oldKeys);
     }
 
-    private void trimLogKeepingFiles(long version) {
+    @Test
+    void keepsChunksOfRetainedCheckpointsIfOnlyADuplicateOfTheFloorManifestExists() {
         ManifestLog log = openLog(atOwner);
-        waitUntil(() -> log.readRoot().checkpointVersion() >= version);
-        log.updateRoot(root -> root.raiseFloor(root.checkpointVersion(), Duration.ZERO));
+        waitForCheckpoint(atMaintenance.compactTable());
+        trimLogKeepingFiles(atMaintenance.putCounter(100, 1));
+        LogRoot floorRoot = log.readRoot();
+        LogHead floor = new HistoryReader(log, createTableStorage(store)).readVersion(floorRoot.floorVersion());
+        var _ = Checkpoints.exportCheckpoint(log, floor, store::putObject);
+        atEtl.database.getHistory().setRetention(Duration.ofHours(1));
+        waitForCheckpoint(atMaintenance.putCounter(101, 1));
+        List<String> retainedKeys = Checkpoints.listChunks(log, log.readRoot()).stream()
+                .map(ObjectReference::getKey)
+                .toList();
+        assertThat(retainedKeys).anyMatch(key -> ManifestLog.findKeyVersion(key).orElseThrow() < floor.getVersion());
+        rewriteTable(1);
+        waitForCheckpoint(atMaintenance.putCounter(102, 1));
+        store.deleteObject(floorRoot.checkpointKey());
+
+        waitUntil(() -> {
+            collector.collectGarbage();
+            return new HistoryReader(log, createTableStorage(store))
+                    .listCheckpointKeys(0, floor.getVersion() - 1)
+                    .isEmpty();
+        });
+
+        assertThat(listKeys(log.getCheckpointPrefix())).containsAll(retainedKeys);
+    }
+
+    private void waitForCheckpoint(long version) {
+        waitUntil(() -> openLog(atOwner).readRoot().checkpointVersion() >= version);
+    }
+
+    private void trimLogKeepingFiles(long version) {
+        waitForCheckpoint(version);
+        openLog(atOwner).updateRoot(root -> root.raiseFloor(root.checkpointVersion(), Duration.ZERO));
     }
 
     private void restoreTable(PinnedSnapshot past) {

@@ -2,6 +2,7 @@ package io.wharf.maintenance.collection;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Ordering;
 import com.google.common.collect.Sets;
 import io.wharf.commit.Counters;
@@ -169,7 +170,7 @@ final class LiveDatabaseCollector implements Collector {
         if ((root.history() != null || hasRelistedKeys)
                 && root.floorVersion() > backdatedFloorVersion
                 && root.floorVersion() < firstMarkedVersion) {
-            backdateMarks(root.floorVersion());
+            backdateMarks(root);
         }
         deleteDeadObjects(root.floorVersion(), pins);
         boolean listsAll = ticker.read() - nextFullListingNanos >= 0
@@ -306,7 +307,8 @@ final class LiveDatabaseCollector implements Collector {
     }
 
     /** Moves to the floor the marks of the objects that were dead there, so that a restart does not keep them for another retention. */
-    private void backdateMarks(long floorVersion) {
+    private void backdateMarks(LogRoot root) {
+        long floorVersion = root.floorVersion();
         List<String> checkpointKeys = history.listCheckpointKeys(floorVersion, floorVersion);
         if (checkpointKeys.isEmpty()) {
             return;
@@ -314,7 +316,8 @@ final class LiveDatabaseCollector implements Collector {
         LogHead floor = history.readVersion(floorVersion);
         Set<String> neededKeys = new HashSet<>();
         floor.state().listObjects().forEach(object -> neededKeys.add(object.getKey()));
-        for (String key : checkpointKeys) {
+        // The manifest that the root named may be missing beside a duplicate with other chunks.
+        for (String key : Iterables.concat(checkpointKeys, listNextCheckpointKeys(root))) {
             Checkpoints.listChunks(log, key).forEach(chunk -> neededKeys.add(chunk.getKey()));
         }
         // A checkpoint that was deleted during the listing would leave its chunks out of neededKeys.
@@ -328,6 +331,17 @@ final class LiveDatabaseCollector implements Collector {
             sharingCheckedVersion = Math.min(sharingCheckedVersion, floorVersion);
             backdatedFloorVersion = floorVersion;
         }
+    }
+
+    /** Returns the manifests of the first checkpoint above the floor, which has every chunk from below the floor that later ones have. */
+    private List<String> listNextCheckpointKeys(LogRoot root) {
+        long lastVersion = root.history() == null || root.history().samples().isEmpty()
+                ? root.checkpointVersion()
+                : root.history().samples().getFirst().version();
+        List<String> keys = history.listCheckpointKeys(root.floorVersion() + 1, lastVersion);
+        return keys.stream()
+                .filter(key -> getKeyVersion(key) == getKeyVersion(keys.getLast()))
+                .toList();
     }
 
     private boolean isCheckpointKey(String key) {
