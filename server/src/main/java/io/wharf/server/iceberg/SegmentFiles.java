@@ -113,6 +113,8 @@ record SegmentFiles(IcebergColumns columns, SnapshotObjects objects, MemoryAccou
                 List.of(SqlType.TEXT, SqlType.BIGINT),
                 batches);
         writer.setFieldIds(MetadataColumns.DELETE_FILE_PATH.fieldId(), MetadataColumns.DELETE_FILE_POS.fieldId());
+        // PyIceberg reads file_path into an Arrow dictionary, which does not support DELTA_LENGTH_BYTE_ARRAY.
+        writer.usePlainStrings();
         return uploadFile(writer, batches);
     }
 

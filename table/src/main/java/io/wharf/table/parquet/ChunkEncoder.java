@@ -50,8 +50,8 @@ final class ChunkEncoder {
     private final @Nullable Dictionary dictionary;
     private final Encoding encoding;
 
-    /** If {@code optional}, the pages have definition levels. */
-    ChunkEncoder(ColumnVector column, boolean optional) {
+    /** If {@code optional}, the pages have definition levels. {@code stringEncoding} is for strings without a dictionary. */
+    ChunkEncoder(ColumnVector column, boolean optional, Encoding stringEncoding) {
         this.column = column;
         this.optional = optional;
         ColumnVector nonNullValues =
@@ -60,7 +60,7 @@ final class ChunkEncoder {
         values = ParquetTypes.convertToPhysical(nonNullValues);
         Dictionary candidate = type == Type.BOOLEAN ? null : Dictionary.buildDictionary(values);
         bounds = ColumnBounds.findBounds(candidate == null ? nonNullValues : candidate.gatherEntries(nonNullValues));
-        encoding = chooseEncoding(candidate);
+        encoding = chooseEncoding(candidate, stringEncoding);
         dictionary = encoding == Encoding.RLE_DICTIONARY ? candidate : null;
     }
 
@@ -170,7 +170,7 @@ final class ChunkEncoder {
         return count == column.size() ? column : column.gather(indexes, count);
     }
 
-    private Encoding chooseEncoding(@Nullable Dictionary candidate) {
+    private Encoding chooseEncoding(@Nullable Dictionary candidate, Encoding stringEncoding) {
         if (values.size() > 0 && (type == Type.INT32 || type == Type.INT64)) {
             int width = ParquetTypes.getWidth(type);
             double otherWidth = candidate == null
@@ -187,7 +187,7 @@ final class ChunkEncoder {
         if (candidate != null && candidate.gatherEntries(values).getSizeBytes() <= MAX_DICTIONARY_BYTES) {
             return Encoding.RLE_DICTIONARY;
         }
-        return type == Type.BYTE_ARRAY ? Encoding.DELTA_LENGTH_BYTE_ARRAY : Encoding.PLAIN;
+        return type == Type.BYTE_ARRAY ? stringEncoding : Encoding.PLAIN;
     }
 
     private static boolean haveDifferentSigns(BytesVector bounds) {

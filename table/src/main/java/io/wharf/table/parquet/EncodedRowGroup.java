@@ -49,7 +49,12 @@ public final class EncodedRowGroup {
     private final int rowCount;
 
     /** {@code columns} returns the values for an index in {@code layouts}. */
-    EncodedRowGroup(FileSchema schema, List<ColumnLayout> layouts, int rowCount, IntFunction<ColumnVector> columns) {
+    EncodedRowGroup(
+            FileSchema schema,
+            List<ColumnLayout> layouts,
+            Encoding stringEncoding,
+            int rowCount,
+            IntFunction<ColumnVector> columns) {
         this.rowCount = rowCount;
         try (ZstdCompressCtx compressor = new ZstdCompressCtx()) {
             compressor.setLevel(1);
@@ -58,7 +63,7 @@ public final class EncodedRowGroup {
                 ColumnVector columnBounds = column instanceof ObjectVector ? ColumnBounds.findBounds(column) : null;
                 for (ColumnVector leaf : layouts.get(index).splitColumn(column)) {
                     ChunkEncoder encoder =
-                            new ChunkEncoder(leaf, layouts.get(index).optional());
+                            new ChunkEncoder(leaf, layouts.get(index).optional(), stringEncoding);
                     chunks.add(encodeChunk(schema.getLeaves().get(chunks.size()), encoder, compressor));
                     columnBounds = Objects.requireNonNullElse(columnBounds, encoder.getBounds());
                 }

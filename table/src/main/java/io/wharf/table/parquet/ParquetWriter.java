@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.RowGroup;
@@ -48,6 +49,7 @@ public final class ParquetWriter {
     private final List<RowBatch> batches;
     private final FileSchema schema;
     private final int rowCount;
+    private Encoding stringEncoding = Encoding.DELTA_LENGTH_BYTE_ARRAY;
 
     public ParquetWriter(List<String> names, List<SqlType> types, List<RowBatch> batches) {
         rowCount = batches.stream().mapToInt(RowBatch::rowCount).sum();
@@ -70,6 +72,11 @@ public final class ParquetWriter {
         }
     }
 
+    /** Encodes the strings without a dictionary as PLAIN, for a file that only other programs read. */
+    public void usePlainStrings() {
+        stringEncoding = Encoding.PLAIN;
+    }
+
     public int getRowGroupCount() {
         return Math.ceilDiv(rowCount, ROW_GROUP_ROW_COUNT);
     }
@@ -78,7 +85,7 @@ public final class ParquetWriter {
     public EncodedRowGroup encodeRowGroup(int rowGroupIndex) {
         int start = rowGroupIndex * ROW_GROUP_ROW_COUNT;
         int count = Math.min(ROW_GROUP_ROW_COUNT, rowCount - start);
-        return new EncodedRowGroup(schema, layouts, count, index -> sliceColumn(index, start, count));
+        return new EncodedRowGroup(schema, layouts, stringEncoding, count, index -> sliceColumn(index, start, count));
     }
 
     /** {@code rowGroups} are all results of {@link #encodeRowGroup}, in order. Returns the length of the footer, to the end of the file. */

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -177,6 +178,25 @@ class PagedLayoutTest {
             }
         }
         Files.delete(file);
+    }
+
+    @Test
+    void encodesStringsAsPlainOnRequest() throws IOException {
+        List<SqlType> types = List.of(SqlType.TEXT);
+        ParquetWriter writer = new ParquetWriter(
+                List.of("url"),
+                types,
+                List.of(new RowBatch(List.of(ColumnVector.of(SqlType.TEXT, List.of("a", "bc"))), 2)));
+        writer.usePlainStrings();
+        Path file = directory.resolve("plain");
+        writer.writeFile(file, List.of(writer.encodeRowGroup(0)));
+
+        try (DuckDbConnection connection = duckDb.connect()) {
+            String sql = "SELECT encodings, (SELECT max(url) FROM read_parquet(%1$s)) FROM parquet_metadata(%1$s)"
+                    .formatted(DuckDbTypes.quoteString(file.toString()));
+            assertThat(queryRow(connection, sql, List.of(SqlType.TEXT, SqlType.TEXT)))
+                    .containsExactly("PLAIN, RLE", "bc");
+        }
     }
 
     /** DuckDB skips row groups by their statistics, so wrong ones would lose these rows. */
