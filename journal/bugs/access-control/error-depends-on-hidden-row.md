@@ -45,8 +45,12 @@ About 5,000 generated lookups, on both executors, gave no new error, no changed 
 **Open.** A hidden group can still decide the error of a fallible aggregate, such as `sum(amount / quantity)`, or of a column below `DISTINCT`, `UNION` or a window: if the outer view joins it, filters on more than its keys, or if the inner view removes rows itself.
 Such a view keeps its fence, so a lookup scans, and fails on another visible group. Hoisting moves only the expressions above the aggregate. Running the unfenced plan after an error of the fenced one would identify the hidden group again.
 `QueryKnownIssuesTest.lookupInAJoiningViewSkipsTheAggregatesOfOtherGroups` is expected to fail.
+The lookup succeeds if the role has `SELECT` on every table and inner view that the view reads. A grant on the tables alone does not suffice.
 
 - A lookup also fails on another row if the view groups a subquery column of a `UNION ALL` view that it filters. The cause was not examined.
+  `PlannerKnownIssuesTest.lookupInAGroupingViewOverUnionAllSkipsTheSubqueriesOfOtherRows` is expected to fail.
+- An unused subquery column of a `UNION ALL` branch is still computed if its only error is that of several rows, so `count(*)` is 21000, for every role and with either executor.
+  `PlannerKnownIssuesTest.countSkipsAnUnusedSubqueryColumnOfUnionAll` is expected to fail.
 - A subquery column that reads a `WITH` table must stay in that table's scope, so it is computed before the enclosing query removes rows. On the general executor, that affects every role, below a join or a condition that is not leakproof.
   Moving the `WITH` above its consumer was not tried. `QueryKnownIssuesTest.subqueryColumnOverACommonTableSkipsRemovedRows` is expected to fail.
 - The tester reported that a `LATERAL` lookup in a `security_barrier` view with a volatile condition, over a table with a policy, computes a fallible column for another visible row. Its statement was not kept.

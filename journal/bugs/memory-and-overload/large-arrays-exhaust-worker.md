@@ -16,4 +16,5 @@ of `unnest` or a join key, whose error revealed a hidden row, and that a view's 
 
 **Cost.** Such a list no longer skips row groups, though it still skips files.
 
-**Test.** `PrintedConstantTest`, `QuadraticPlanTest.appliesLongListBelowJoin`. `QueryKnownIssuesTest.searchesLongListAfterOrAboveOuterJoin` is expected to fail.
+**Test.** `PrintedConstantTest`, `QuadraticPlanTest.appliesLongListBelowJoin`. `QueryKnownIssuesTest.searchesLongListAfterOrAboveOuterJoin` covers an outer join.
+`PlannerKnownIssuesTest.searchesALongListAfterOrAboveASubquery` is expected to fail.

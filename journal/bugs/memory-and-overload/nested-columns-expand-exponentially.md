@@ -17,3 +17,4 @@ For DuckDB, a column that expands to over 2,000 column references counts as fall
 17 took over 20 s on the general executor without ending the node, and 18 are error 54001. `Expression.Let` would evaluate the operand once, but counts as volatile, which changes what `GROUP BY`, indexes and generated columns accept. It was not tried.
 
 **Test.** `ExpressionLimitsTest.boundsInliningOfNestedColumns`.
+`PlannerKnownIssuesTest.bindsANestedOperandOnce` is expected to fail. On a node, a `statement_timeout` of 1 s or 5 s ended 17 nested calls on time, and no process used CPU for them afterwards.

@@ -16,3 +16,6 @@ the default of a function's parameter, a restored definition, and one that commi
 
 **Test.** `StoredDefinitionTest.regtypeLiteralKeepsItsType`, `regclassLiteralOfAReturnBodyKeepsItsTable`, `regclassLiteralOfADefaultIgnoresTheSearchPath`, `regclassLiteralNamesTheCreatedTable` and `regclassLiteralsOfDefaultsAndChecksFollowTheirTable`;
 `DumpTest.objectLiteralsKeepTheirObjects` and `regclassLiteralOfADefaultFollowsItsTable`.
+
+**Open.** Where the literal keeps a former name, each use is 42P01. Once another table has that name, a default stores that table's OID without an error. These tests of `PlannerKnownIssuesTest` are expected to fail:
+`regclassLiteralOfADefaultPreventsTheDropOfItsTable`, `regclassLiteralOfAParameterDefaultFollowsItsTable` and `regclassLiteralOfARestoredDefaultFollowsItsTable`.

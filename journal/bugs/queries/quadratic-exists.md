@@ -32,6 +32,7 @@ pairs for the first, and for the second once any field is NULL.
 The first version also replaced selective range joins, and computed keys that a guard kept from overflowing, as a model-run tester
 found. It now leaves range joins alone, and `WideKeys` computes one integer `+`, `-` or `*` in 128 bits, for inner joins only. A model-run tester of the fixes showed that
 a rewritten outer join no longer used a key in WHERE (`QuadraticPlanTest.outerJoinOnComputedAlternativesUsesKeyOfWhere`). A join on another fallible key, a full join, and a list of three tables in FROM with the OR in WHERE, can still compare all pairs.
+`PlannerKnownIssuesTest.joinOnAlternativeKeysComparesOnlyMatchingPairs` is expected to fail for the last two.
 
 ## A regression of the first fix
 
@@ -43,8 +44,11 @@ The check is now a Java function.
 
 A model-run tester found that `a JOIN b USING (k) WHERE EXISTS (... f.id = a.id)` computes the whole join before the `EXISTS`. With `a.id IN (SELECT ...)` it is fast.
 No fix was tried: applying every `EXISTS` first would run it for all rows of a large table that a selective join reduces.
-`QueryKnownIssuesTest.appliesSelectiveExistsBeforeLargeJoin` is expected to fail.
+`QueryKnownIssuesTest.appliesSelectiveExistsBeforeLargeJoin` shows the case.
 
 **Later.** `SemiJoinLowering` turns such an `EXISTS` into `IN` if one equality correlates it, so that DuckDB orders it by cost. With 2 million rows on each side, a run that
 timed out after 19 CPU seconds takes 0.23. Where the join is the selective part, it took 110 ms instead of 190. Joins on `OR` now [accept keys that can fail](../../evaluation-order.md#join-keys-without-a-rerun),
 and a long `IN` list above an outer join is a binary search.
+
+**Open.** `NOT EXISTS`, `NOT IN`, and an `EXISTS` with several correlated conditions, arithmetic or a `WITH` table still follow the whole join. A subquery in `FROM` that filters the one table avoids that.
+`PlannerKnownIssuesTest.appliesASelectiveSubqueryBeforeALargeJoin` is expected to fail.

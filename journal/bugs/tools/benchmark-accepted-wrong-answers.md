@@ -18,3 +18,4 @@
 **Cost.** A comparison of the scale for each value, and of NULL for each sum. Not measured.
 
 **Test.** `AnswerFormTest`, and `AnswerCheckerTest.rejectsAnOmittedGroupOfACommitThatPrecedesAVisibleOne`.
+`CheckerKnownIssuesTest.rejectsAnswersThatImplyOppositeOrdersOfTwoCommits` is expected to fail.

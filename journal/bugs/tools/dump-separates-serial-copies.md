@@ -7,6 +7,8 @@
 **Cause.** Each column's default names its own sequence, and the dump sets both to the position of the shared counter.
 
 **Open.** Each table's own values stay unique. An explicit default on the source's sequence survives a dump. For identity columns, PostgreSQL 18 refuses each way to give two of them one sequence: the same `SEQUENCE NAME`, a default on an identity column, and `OWNED BY`.
+After the restore, `ALTER TABLE copy ALTER id RESTART WITH 1000000000` gives an identity copy its own range. `DROP IDENTITY`, followed by `SET DEFAULT nextval('source_id_seq')`, shares the source's sequence again,
+but accepts explicit values. Both survive the next dump.
 
 **Failed attempt for serial columns.** Release 6df2cec6 showed the source's sequence in each copy's default. A dump of only the copy then lacked that sequence, until the catalog preferred the sequences of the tables that `pg_dump` had locked.
 But the restored clone [repeated its own ids](dump-ties-clone-to-source.md) after a restart of its source, so both changes were undone.

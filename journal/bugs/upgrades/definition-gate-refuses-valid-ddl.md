@@ -22,3 +22,4 @@ excludes the NULLs. No analysis can accept exactly the views that never have one
 A view that casts the NULL of an outer join to its domain is accepted: e86d9ad0 accepts that definition too, and reports 23502 for it whichever release has created it.
 
 **Test.** `FormatGateTest.refusesStoredSignaturesAndLiteralsThatAnEarlierReleaseLacks`, and `ReleasedDataTest.acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization`. `FormatGateTest.refusesAStoredNullInANotNullDomain` and `ReleasedDataTest.acceptsAFilteredDomainOfAnOuterJoinBeforeFinalization` cover the stored values.
+`ReleasedDataTest.acceptsMaterializedViewsThatRemoveTheirNullsBeforeFinalization` is expected to fail for `HAVING`, a subquery and an enclosing query.

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -239,6 +240,33 @@ class ReleasedDataTest {
                     CREATE TABLE matched AS SELECT pallets FROM generate_series(1, 2) id LEFT JOIN loads USING (id) WHERE pallets > 0""");
 
             assertThat(cluster.queryLong(NODE_ID, "TABLE matched")).isEqualTo(5);
+        }
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "refused queries(.*?needs cluster format version 6){3}")
+    void acceptsMaterializedViewsThatRemoveTheirNullsBeforeFinalization(@TempDir Path directory) throws Exception {
+        unpackFixture("e86d9ad0", Files.createDirectory(directory.resolve("cluster")));
+        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
+            cluster.executeSql(NODE_ID, """
+                    CREATE DOMAIN pallet_count AS int NOT NULL; CREATE TABLE loads AS SELECT 1 AS id, 5::pallet_count AS pallets""");
+            String joinSql = "SELECT pallets FROM generate_series(1, 2) id LEFT JOIN loads USING (id)";
+            List<String> refusals = new ArrayList<>();
+            for (String query : List.of(
+                    joinSql + " GROUP BY pallets HAVING pallets > 0",
+                    joinSql + " WHERE pallets IN (SELECT pallets FROM loads)",
+                    "SELECT * FROM (%s) joined WHERE pallets > 0".formatted(joinSql))) {
+                try {
+                    cluster.executeSql(NODE_ID, "CREATE MATERIALIZED VIEW matched AS " + query);
+                    assertThat(cluster.queryLong(NODE_ID, "TABLE matched")).isEqualTo(5);
+                    cluster.executeSql(NODE_ID, "DROP MATERIALIZED VIEW matched");
+                } catch (SQLException error) {
+                    assertThat(error.getSQLState()).as(query).isEqualTo("55000");
+                    refusals.add(query + ": " + error.getMessage());
+                }
+            }
+
+            assertThat(refusals).as("refused queries").isEmpty();
         }
     }
 
