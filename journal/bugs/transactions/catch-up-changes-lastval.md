@@ -18,4 +18,11 @@ first discards its statement's changes, except those of the source rows that it 
 
 **Cost.** A write that calls `setval` runs once, on a confirmed head, and does not catch up. Each logged statement that takes a value keeps a small map.
 
-**Test.** `SequenceRerunTest`.
+**Discarded rows.** A model-run tester of transactions found that `lastval` stayed the id of a row that a recomputation had discarded. If the row count falls, and at most
+one row remains or the source is ordered, the statement now runs again whole. The client cannot have seen its values, because a sent row count must repeat.
+This applies to writes of up to 10,000 rows until one run is slow, so it costs at most one slow run.
+
+**Still open.** Other writes, and a catch-up that keeps the row count, as when a `MERGE` updates a row that it first inserted. A complete run changes all ids, so a block that has read one would get 40001,
+as in the [failed attempt for large writes](catch-up-reorders-serial-values.md). The values cannot be corrected without a run, because the rows do not record which call produced them.
+
+**Test.** `SequenceRerunTest`. `SequenceKnownIssuesTest.lastvalIsThatOfAStoredRowAfterACatchUpTurnsAnInsertIntoAnUpdate` is expected to fail.

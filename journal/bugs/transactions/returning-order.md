@@ -14,6 +14,9 @@ A model-run tester of the fixes showed that the rows of one call of a lateral `u
 A source that started from a table, as in `FROM batches, unnest(ids)`, got no numbers at all, and the manual was first changed to require `ORDER BY`. It is now numbered after the call, and the table's conditions
 move below the numbering, where they still reach indexes and guard the call. A join above a list also changed which row of a repeated key applied first, so an upsert now sorts such a source by the same numbers.
 
-**Cost.** The source is numbered on one thread. A catch-up that returns a further key runs the statement again whole.
+A model-run tester of transactions found that a recomputed row kept its number although its sort key had changed. Such a catch-up now runs the statement again whole,
+unless the order cannot have changed: the source is unchanged, is sorted by the target's primary key, or takes its keys from an unchanged list.
+
+**Cost.** The source is numbered on one thread. A catch-up that returns a further key, or recomputes a row while the order may have changed, runs the statement again whole. After two slow runs, that is 40001.
 
 **Test.** `ReturningOrderTest`.

@@ -54,6 +54,36 @@ class KeptOrphanTest extends EngineTestBase {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            true # DELETE FROM parents WHERE id = 1; :add INITIALLY DEFERRED NOT VALID; INSERT INTO children VALUES (2)
+            true # UPDATE parents SET id = 5 WHERE id = 1; :add INITIALLY DEFERRED NOT VALID; UPDATE children SET id = id; DELETE FROM parents WHERE id = 5
+            false # DELETE FROM parents WHERE id = 1; :add INITIALLY DEFERRED NOT VALID; INSERT INTO children VALUES (1)
+            false # DELETE FROM parents WHERE id = 1; :add INITIALLY DEFERRED NOT VALID; DELETE FROM parents WHERE id = 2
+            false # SAVEPOINT s; DELETE FROM parents; :add INITIALLY DEFERRED NOT VALID; ROLLBACK TO s; :add INITIALLY DEFERRED NOT VALID; DELETE FROM parents
+            false # :add INITIALLY DEFERRED NOT VALID; DELETE FROM parents; :alter NOT DEFERRABLE; :alter DEFERRABLE
+            true # :add INITIALLY DEFERRED; INSERT INTO children VALUES (2); SET CONSTRAINTS ALL IMMEDIATE; :drop; INSERT INTO children VALUES (77); :add NOT VALID
+            false # :add INITIALLY DEFERRED NOT VALID; INSERT INTO children VALUES (77); :alter NOT DEFERRABLE
+            false # :add INITIALLY DEFERRED NOT VALID; INSERT INTO children VALUES (77); SAVEPOINT s; :drop; :add NOT VALID; ROLLBACK TO s
+            false # :add; :drop; :add NOT VALID; SET LOCAL session_replication_role = replica; INSERT INTO children VALUES (77); SET LOCAL session_replication_role = origin
+            """)
+    void newConstraintExemptsOnlyEarlierChanges(boolean isAccepted, String sql) {
+        local.execute("""
+                CREATE TABLE parents (id int PRIMARY KEY); INSERT INTO parents VALUES (1), (2);
+                CREATE TABLE children AS TABLE parents""");
+        local.execute("BEGIN;"
+                + sql.replace(
+                                ":add",
+                                "ALTER TABLE children ADD CONSTRAINT parent_key FOREIGN KEY (id) REFERENCES parents")
+                        .replace(":alter", "ALTER TABLE children ALTER CONSTRAINT parent_key")
+                        .replace(":drop", "ALTER TABLE children DROP CONSTRAINT parent_key"));
+        if (isAccepted) {
+            local.execute("COMMIT");
+        } else {
+            local.expectError("COMMIT", "23503");
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"'', 0", "PRIMARY KEY, 0", "''," + WIDE_COLUMN_COUNT, "PRIMARY KEY," + WIDE_COLUMN_COUNT})
     void randomBlocksMatchAModel(String key, int columnCount) {
         createStops(key, columnCount);

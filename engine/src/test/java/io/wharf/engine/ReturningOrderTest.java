@@ -127,6 +127,45 @@ class ReturningOrderTest extends EngineTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {UPSERT, MERGE})
+    void catchUpFollowsAChangedSortKey(String template) {
+        local.execute("CREATE TABLE staging (id bigint PRIMARY KEY, score int)");
+        for (String source : List.of(
+                "SELECT id FROM staging ORDER BY score",
+                "SELECT id FROM generate_series(3, 1, -1) n JOIN staging ON score = n",
+                "SELECT DISTINCT ON (score) id FROM staging ORDER BY score, id")) {
+            local.execute("DELETE FROM staging; INSERT INTO staging VALUES (1, 1), (2, 2), (3, 3)");
+            remote.execute("BEGIN");
+            Supplier<TestSession.Result> result = remote.executeWithheld(template.replace(":source", source));
+            local.execute("UPDATE staging SET score = 4 - score; UPDATE target SET v = 5 WHERE id = 2");
+            remote.execute("COMMIT");
+            assertThat(result.get().rows()).as(source).isEqualTo(local.query(source));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM staging ORDER BY id DESC",
+                "SELECT DISTINCT ON (id) * FROM staging ORDER BY id DESC, score",
+                "SELECT n AS id FROM generate_series(3::bigint, 1, -1) n JOIN staging ON id = n"
+            })
+    void catchUpComputesOnlyTheChangedKeysIfTheirOrderIsFixed(String source) {
+        local.execute("CREATE TABLE staging (id bigint, score int); INSERT INTO staging VALUES (1, 1), (2, 2), (3, 3)");
+        for (String template :
+                List.of(UPSERT.replace("target.v + 1", ":value"), MERGE.replace("v = 1", "v = :value"))) {
+            remote.execute("BEGIN");
+            Supplier<TestSession.Result> result = remote.executeWithheld(
+                    template.replace(":source", source).replace(":value", "(random() * 1e15)::bigint"));
+            // A complete second run would change this result, which is error 40001.
+            remote.execute("SELECT v FROM target WHERE id = 3");
+            local.execute("UPDATE staging SET score = score + 5 WHERE id = 1; UPDATE target SET v = 5 WHERE id = 2");
+            remote.execute("COMMIT");
+            assertThat(result.get().rows()).containsExactly("3", "2", "1");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"NOTHING", "UPDATE SET v = 1 WHERE target.v > 0"})
     void placesARowThatACatchUpAdds(String action) {
         remote.execute("BEGIN");

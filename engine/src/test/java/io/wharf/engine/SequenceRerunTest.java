@@ -147,6 +147,26 @@ class SequenceRerunTest extends EngineTestBase {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '#', textBlock = """
+            2 # INSERT INTO tickets (code) SELECT code FROM requests ORDER BY code
+            3 # INSERT INTO tickets (code) SELECT code FROM requests ORDER BY code
+            2 # MERGE INTO tickets t USING requests r ON t.code = r.code WHEN NOT MATCHED THEN INSERT (code) VALUES (r.code)
+            """)
+    void lastvalIsNotThatOfARowThatACatchUpDiscards(int lastCode, String sql) {
+        local.execute("""
+                CREATE TABLE tickets (code int PRIMARY KEY, id serial); CREATE TABLE requests (code int PRIMARY KEY);
+                INSERT INTO requests SELECT generate_series(1, %d);
+                CREATE TABLE counters AS SELECT generate_series(1, 2) AS value""".formatted(lastCode));
+        local.execute("BEGIN");
+        var _ = local.executeWithheld(sql);
+        var _ = local.executeWithheld("UPDATE counters SET value = value");
+        remote.execute("DELETE FROM requests WHERE code = " + lastCode + "; UPDATE counters SET value = value");
+        local.execute("COMMIT");
+        assertThat(local.queryValue("SELECT lastval()"))
+                .isEqualTo(local.queryValue("SELECT id FROM tickets WHERE code = " + (lastCode - 1)));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"VALUES ('a', 30), ('b', 20), ('c', 10)", "SELECT * FROM scores ORDER BY score DESC"})
     void orderedUpsertRecomputesOnlyAnUpdatedKey(String sourceSql) {
         local.execute("INSERT INTO ranking (player, score) VALUES ('a', 0)");

@@ -43,6 +43,27 @@ class SequenceKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "rows whose id is lastval")
+    void lastvalIsThatOfAStoredRowAfterACatchUpTurnsAnInsertIntoAnUpdate() throws SQLException {
+        cluster.executeSql(NODE_ID, """
+                CREATE TABLE tickets (code int PRIMARY KEY, id serial, is_repeated boolean);
+                CREATE TABLE requests (code int PRIMARY KEY); INSERT INTO requests VALUES (1), (2)""");
+        try (Connection job = cluster.openConnection(NODE_ID)) {
+            TestCluster.executeSql(job, "BEGIN");
+            TestCluster.executeSql(job, """
+                    MERGE INTO tickets t USING (TABLE requests ORDER BY code) r ON t.code = r.code
+                    WHEN MATCHED THEN UPDATE SET is_repeated = true WHEN NOT MATCHED THEN INSERT (code) VALUES (r.code)""");
+            cluster.executeSql(NODE_ID, "INSERT INTO tickets VALUES (2, 100)");
+            TestCluster.executeSql(job, "COMMIT");
+            TestCluster.executeSql(job, "CREATE TABLE last_ticket AS SELECT lastval() AS id");
+        }
+
+        assertThat(cluster.queryLong(NODE_ID, "SELECT count(*) FROM tickets JOIN last_ticket USING (id)"))
+                .as("rows whose id is lastval")
+                .isOne();
+    }
+
+    @Test
     @KnownIssue(failurePattern = "rows whose position is out of order")
     void serialValuesOfALargeUpsertFollowItsOrderAfterACatchUp() throws SQLException {
         cluster.executeSql(NODE_ID, """

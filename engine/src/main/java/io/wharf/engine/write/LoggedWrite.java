@@ -206,6 +206,9 @@ public final class LoggedWrite implements LoggedStatement {
             if (storesOrderedValues(write, result) && keepsValueOrder(write)) {
                 throw new RerunRequiredException("takes sequence values in the order of its source");
             }
+            if (mayDiscardLastValue(write, result) && allowsOptionalRerun()) {
+                throw new RerunRequiredException("may discard the row of its last sequence value");
+            }
             lastRecomputed = new Run(before, after);
         } catch (RerunRequiredException e) {
             return rerunStatement(
@@ -236,8 +239,23 @@ public final class LoggedWrite implements LoggedStatement {
 
     /** Only a sorted insert may fail for the order of its values. The ORDER BY of other bulk writes usually serves another purpose. */
     private boolean keepsValueOrder(Write write) {
-        return SequenceCalls.isSortedInsert(write)
-                || (slowRerunCount == 0 && statement.getOutcome().rowCount() <= MAX_RENUMBERED_ROW_COUNT);
+        return SequenceCalls.isSortedInsert(write) || allowsOptionalRerun();
+    }
+
+    /** Returns whether the statement may run again whole only for the sake of its sequence values. */
+    private boolean allowsOptionalRerun() {
+        return slowRerunCount == 0 && statement.getOutcome().rowCount() <= MAX_RENUMBERED_ROW_COUNT;
+    }
+
+    /**
+     * Returns whether lastval identifies a row of {@code write}, and {@code result} may have discarded that row. The row count has
+     * changed, so the catch-up succeeds only if the client has received no generated value.
+     */
+    private boolean mayDiscardLastValue(Write write, KeyRecomputation.Result result) {
+        return result.rowCountDelta() < 0
+                && SequenceCalls.countNextValueCalls(write.changes()) > 0
+                && (statement.getOutcome().rowCount() + result.rowCountDelta() <= 1
+                        || SequenceCalls.numbersOrderedRows(write));
     }
 
     /** Returns the rows of another run of {@code write}, or null if its query must run. A point write then keeps its generated values. */

@@ -102,7 +102,9 @@ record ReferenceChecker(QueryExecutor executor, StatementScope scope) {
             keptOrphans.checkUncommittedRows(current);
         }
         forEachKeyGroup(
-                consumer -> current.forEachRemovedKeyBatch(earlier, consumer),
+                consumer -> current.forEachRemovedKeyBatch(
+                        earlier,
+                        keys -> consumer.accept(keptOrphans == null ? keys : keptOrphans.selectCheckedKeys(keys))),
                 keys -> checkUnreferenced(reference, keys, after, ForeignKey.Action.NO_ACTION));
     }
 

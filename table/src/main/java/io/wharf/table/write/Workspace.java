@@ -7,6 +7,7 @@ import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.ForeignKey;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
@@ -111,6 +112,17 @@ public final class Workspace {
 
     public boolean changesTable(long tableId) {
         return stagedTables.containsKey(tableId);
+    }
+
+    /** Returns the definitions of the table {@code tableId} after each uncommitted ALTER, in order. */
+    public List<TableDefinition> listAlteredDefinitions(long tableId) {
+        List<TableDefinition> definitions = new ArrayList<>(0);
+        for (SchemaChange change : schemaChanges) {
+            if (change instanceof SchemaChange.AlterRelation(TableDefinition table) && table.id() == tableId) {
+                definitions.add(table);
+            }
+        }
+        return definitions;
     }
 
     /** Returns the enforced foreign keys from or to the changed tables that differ in {@code earlier}. */
@@ -491,12 +503,13 @@ public final class Workspace {
             long childId = reference.child().id();
             if (KeptOrphans.appliesTo(reference) && changesTable(childId)) {
                 ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(view, reference);
+                ReferenceSnapshot earlier = current.findEarlierSnapshot(before.view);
                 KeptOrphans orphans = before.getKeptOrphans(reference)
-                        .applyStep(
-                                current.findEarlierSnapshot(before.view),
-                                current,
-                                writes.apply(reference),
-                                rewritesTable);
+                        .applyStep(earlier, current, writes.apply(reference), rewritesTable);
+                if (earlier != null && earlier.findState() == ForeignKey.State.NOT_ENFORCED) {
+                    ReferenceSnapshot committed = current.findEarlierSnapshot(base);
+                    orphans = committed == null ? orphans : orphans.withRemovedParentKeys(committed, current);
+                }
                 result = result.withKeptOrphans(reference, orphans);
             }
         }
