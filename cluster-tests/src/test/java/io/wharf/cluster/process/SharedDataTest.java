@@ -5,6 +5,7 @@ import static io.wharf.cluster.harness.TestCluster.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,19 @@ class SharedDataTest {
     @AfterAll
     static void killCluster() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "violates foreign key constraint")
+    void notValidKeyExemptsAnyNumberOfEarlierDeletes() throws SQLException {
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE depots (id int PRIMARY KEY); INSERT INTO depots SELECT generate_series(0, 100001);
+                CREATE TABLE depot_visits AS TABLE depots""");
+        cluster.executeSql("ingest-0", """
+                BEGIN; DELETE FROM depots WHERE id > 0;
+                ALTER TABLE depot_visits ADD FOREIGN KEY (id) REFERENCES depots INITIALLY DEFERRED NOT VALID;
+                INSERT INTO depot_visits VALUES (0); COMMIT""");
+        assertThat(cluster.queryLong("ingest-0", "SELECT count(*) FROM depots")).isOne();
     }
 
     @Test
