@@ -11,5 +11,6 @@
 **Test.** `UserObjectSemanticsTest.valueOfAPastVersionIsTestedAgainstItsDomain`.
 
 **Regression.** A model-run tester of the fix found that the statement refused, with 23502, the NULLs of an outer join, `lag` or `ROLLUP` in a `NOT NULL` domain, even from a current table.
-It now tests only values that are not NULL. So it also copies a past NULL that precedes the domain's `NOT NULL`, as earlier releases do.
-`QueryKnownIssuesTest.createTableAsFromAPastVersionKeepsTheNullOfAnOuterJoin` shows the regression.
+Testing only values that are not NULL copied a past NULL that precedes the domain's `NOT NULL`. A model-run tester of the operator's tools found that `pg_restore` then fails.
+So a NULL is tested if its domain has a constraint that it lacks in a version that the statement reads. In that case, the NULL of an outer join is refused too.
+`QueryKnownIssuesTest.createTableAsFromAPastVersionKeepsTheNullOfAnOuterJoin` shows the regression, and `UserObjectSemanticsTest.pastNullIsTestedOnlyIfItsDomainHasANewConstraint` the past NULL.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views, generated columns and other stored definitions after DDL on the objects that they name. */
@@ -42,6 +43,95 @@ class StoredDefinitionTest extends EngineTestBase {
         local.execute("DROP TABLE copies; ALTER TABLE items OWNER TO item_owner");
         local.expectError(REPLACE_SQL + "a % 5", "0A000");
         assertThat(local.query("SELECT direct, reduce(id) FROM items")).containsExactly("7|7");
+    }
+
+    private void createIndirectCallers() {
+        local.execute("""
+                CREATE SCHEMA preferred; CREATE SCHEMA helpers; CREATE DOMAIN helpers.amount AS numeric(5, 1);
+                CREATE FUNCTION helpers.add_fee(a bigint) RETURNS bigint IMMUTABLE RETURN a + 1;
+                CREATE FUNCTION add_fee(a bigint) RETURNS bigint IMMUTABLE RETURN a + 100;
+                CREATE FUNCTION compute_price(a int) RETURNS numeric LANGUAGE sql IMMUTABLE
+                    SET search_path = preferred, helpers, public AS 'SELECT (add_fee(a) / 3.0)::amount';
+                CREATE TABLE items (id int, price numeric GENERATED ALWAYS AS (compute_price(id)) VIRTUAL);
+                INSERT INTO items VALUES (1)""");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP FUNCTION helpers.add_fee | 0A000
+            DROP FUNCTION helpers.add_fee, public.add_fee CASCADE | 2BP01
+            ALTER FUNCTION helpers.add_fee RENAME TO add_old_fee | 0A000
+            ALTER FUNCTION helpers.add_fee SET SCHEMA archive | 0A000
+            CREATE FUNCTION helpers.add_fee(a int) RETURNS int IMMUTABLE RETURN a + 5 | 0A000
+            CREATE FUNCTION preferred.add_fee(a bigint) RETURNS bigint IMMUTABLE RETURN a + 5 | 0A000
+            CREATE DOMAIN preferred.amount AS numeric(5, 2) | 0A000
+            DROP DOMAIN helpers.amount | 2BP01
+            ALTER DOMAIN helpers.amount RENAME TO old_amount | 2BP01
+            DROP SCHEMA helpers CASCADE | 2BP01
+            """)
+    void ddlCannotRedirectTheNamesOfAVirtualColumn(String ddl, String sqlState) {
+        createIndirectCallers();
+        local.execute("CREATE SCHEMA archive");
+        local.expectError(ddl, sqlState);
+        assertThat(local.query("SELECT price, compute_price(id) FROM items")).containsExactly("0.7|0.7");
+        local.execute("ALTER TABLE items ALTER price SET EXPRESSION AS (0)");
+        local.execute(ddl);
+    }
+
+    @Test
+    void dropOwnedCannotRedirectTheNamesOfAVirtualColumn() {
+        createIndirectCallers();
+        local.execute("CREATE ROLE helper_owner");
+        local.execute("ALTER FUNCTION helpers.add_fee OWNER TO helper_owner");
+        local.expectError("DROP OWNED BY helper_owner", "0A000");
+        local.execute("ALTER TABLE items OWNER TO helper_owner");
+        local.execute("DROP OWNED BY helper_owner");
+    }
+
+    @Test
+    void ddlThatKeepsVirtualValuesIsAccepted() {
+        createIndirectCallers();
+        local.execute("""
+                CREATE TABLE copies CLONE items; CREATE TYPE stage AS ENUM ('new', 'sent');
+                CREATE FUNCTION is_positive(numeric) RETURNS boolean IMMUTABLE RETURN $1 > 0;
+                CREATE FUNCTION is_started(stage) RETURNS boolean IMMUTABLE RETURN $1 > 'new';
+                CREATE TABLE tasks (step stage, started boolean GENERATED ALWAYS AS (is_started(step)),
+                    is_first boolean GENERATED ALWAYS AS (step = enum_first(step)));
+                INSERT INTO tasks VALUES ('sent'); CREATE TABLE old_tasks CLONE tasks""");
+        for (String ddl : List.of(
+                "DROP FUNCTION public.add_fee",
+                "CREATE FUNCTION helpers.add_fee(a text) RETURNS text IMMUTABLE RETURN a",
+                "CREATE FUNCTION add_fee(a bigint) RETURNS bigint IMMUTABLE RETURN a + 5",
+                "CREATE FUNCTION preferred.add_fee(a bigint) RETURNS bigint IMMUTABLE RETURN a + 1",
+                "DROP FUNCTION preferred.add_fee",
+                "COMMENT ON FUNCTION compute_price IS 'gross'",
+                "ALTER FUNCTION compute_price RENAME TO compute_gross",
+                "ALTER FUNCTION compute_gross SET SCHEMA helpers",
+                "ALTER DOMAIN helpers.amount ADD CONSTRAINT positive CHECK (is_positive(VALUE))",
+                "ALTER DOMAIN helpers.amount DROP CONSTRAINT positive",
+                "ALTER TYPE stage ADD VALUE 'paid' BEFORE 'sent'",
+                "ALTER TYPE stage RENAME TO phase",
+                "ALTER TYPE phase SET SCHEMA preferred")) {
+            local.execute(ddl);
+        }
+        assertThat(local.query("SELECT price, helpers.compute_gross(id) FROM items"))
+                .containsExactly("0.7|0.7");
+        assertThat(local.query("TABLE tasks")).containsExactly("sent|true|false");
+        local.execute("DROP SCHEMA public, helpers, preferred CASCADE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"step = enum_last(step)", "cardinality(enum_range(step)) = 2", "is_last(step)"})
+    void virtualColumnFollowsTheLabelsOfItsEnum(String expressionSql) {
+        local.execute("""
+                CREATE TYPE stage AS ENUM ('new', 'sent');
+                CREATE FUNCTION is_last(stage) RETURNS boolean IMMUTABLE RETURN $1 = enum_last($1);
+                CREATE TABLE tasks (step stage, finished boolean GENERATED ALWAYS AS (%s) VIRTUAL) PARTITION BY LIST (step);
+                CREATE TABLE all_tasks PARTITION OF tasks DEFAULT; INSERT INTO tasks VALUES ('sent')""".formatted(expressionSql));
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("ALTER TYPE stage ADD VALUE 'done'");
+        assertThat(local.query("TABLE all_tasks")).containsExactly("sent|false");
+        local.expectError("CREATE TABLE copies CLONE tasks FOR VERSION AS OF " + version, "0A000");
     }
 
     @Test

@@ -2,7 +2,10 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Domains, enums, generated columns and SQL functions in statements that must not store or return other values than in PostgreSQL. */
 class UserObjectSemanticsTest extends EngineTestBase {
@@ -33,9 +36,42 @@ class UserObjectSemanticsTest extends EngineTestBase {
         local.expectError(sql + " WHERE code = ''", "23514");
         String creationSql = "CREATE TABLE copied AS SELECT code FROM parcels FOR VERSION AS OF " + version;
         local.expectError(creationSql + " WHERE code = ''", "23514");
-        local.execute(creationSql + " WHERE code IS NULL");
-        assertThat(local.queryValue("SELECT count(*) FROM copied WHERE code IS NULL"))
+        local.expectError(creationSql + " WHERE code IS NULL", "23502");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SET NOT NULL", "ADD CHECK (VALUE IS NOT NULL)"})
+    void pastNullIsTestedOnlyIfItsDomainHasANewConstraint(String alteration) {
+        local.execute("""
+                CREATE DOMAIN code AS text; CREATE DOMAIN zone_id AS int NOT NULL;
+                CREATE TABLE parcels (code code, zone_id zone_id); INSERT INTO parcels VALUES (NULL, 1)""");
+        String source = "parcels FOR VERSION AS OF " + local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("DROP TABLE parcels");
+        local.execute("ALTER DOMAIN code " + alteration);
+        local.expectError(
+                "CREATE TABLE copied AS SELECT code FROM " + source, alteration.startsWith("SET") ? "23502" : "23514");
+        local.execute("CREATE TABLE copied AS SELECT code::text, lag(zone_id) OVER () AS zone_id FROM " + source);
+        assertThat(local.queryValue("SELECT count(*) FROM copied WHERE zone_id IS NULL"))
                 .isEqualTo("1");
+    }
+
+    @Test
+    void housekeepingDoesNotReadItsTarget() {
+        local.execute("CREATE ROLE parcel_owner");
+        local.execute("""
+                CREATE MATERIALIZED VIEW totals AS SELECT 1 AS total WITH NO DATA; CREATE TABLE parcels (id int);
+                ALTER TABLE parcels ENABLE ROW LEVEL SECURITY; ALTER TABLE parcels FORCE ROW LEVEL SECURITY;
+                ALTER TABLE parcels OWNER TO parcel_owner""");
+        local.execute("SET row_security = off");
+        for (String command : List.of("ANALYZE", "VACUUM", "VACUUM FULL")) {
+            local.execute("RESET ROLE");
+            local.execute(command + " totals");
+            local.execute("SET ROLE parcel_owner");
+            local.execute(command + " parcels");
+            local.expectError(command + " missing", "42P01");
+        }
+        local.expectError("ANALYZE parcels (missing)", "42703");
+        local.expectError("TABLE parcels", "42501");
     }
 
     @Test

@@ -273,6 +273,30 @@ class QueryKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "virtual value minus its expression")
+    void newOverloadConflictsWithANewVirtualColumn() throws SQLException {
+        cluster.executeSql("ingest-0", """
+                CREATE FUNCTION add_toll(a bigint) RETURNS bigint IMMUTABLE RETURN a + 1;
+                CREATE FUNCTION compute_fare(a int) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT add_toll(a)';
+                CREATE TABLE trips AS SELECT 1 AS distance""");
+        try (Connection connection = cluster.openConnection("ingest-0");
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; CREATE FUNCTION add_toll(a int) RETURNS int IMMUTABLE RETURN a + 5");
+            cluster.executeSql(
+                    "ingest-0",
+                    "ALTER TABLE trips ADD fare bigint GENERATED ALWAYS AS (compute_fare(distance)) VIRTUAL");
+            try {
+                statement.execute("COMMIT");
+            } catch (SQLException error) {
+                assertThat(error.getSQLState()).isEqualTo("40001");
+            }
+        }
+        assertThat(queryValue("SELECT fare - compute_fare(distance) FROM trips"))
+                .as("virtual value minus its expression")
+                .isEqualTo("0");
+    }
+
+    @Test
     void createTableAsFromAPastVersionKeepsTheNullOfAnOuterJoin() throws SQLException {
         cluster.executeSql("ingest-0", """
                 CREATE DOMAIN zone_code AS int NOT NULL; CREATE TABLE zones (id int, code zone_code);

@@ -296,6 +296,7 @@ final class AccessEditPlanner {
         }
         relationIds.forEach(id -> drops.add(new SchemaChange.DropRelation(id)));
         schemaNames.forEach(name -> drops.add(new SchemaChange.DropSchema(name)));
+        Binder.checkVirtualColumns(drops, catalog);
     }
 
     private List<String> listOwnedSchemas(Set<String> roleIds) {

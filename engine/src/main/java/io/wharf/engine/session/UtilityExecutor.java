@@ -12,6 +12,7 @@ import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.executor.QueryProfile;
+import io.wharf.sql.binder.Binder;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.ResultColumn;
@@ -206,11 +207,11 @@ final class UtilityExecutor {
             case Command.Housekeeping housekeeping -> {
                 Set<Long> tableIds = new HashSet<>();
                 for (String sql : housekeeping.targetQueries()) {
-                    tableIds.addAll(commands.prepareStatement(
-                                    session.parseStatements(sql).getFirst(), List.of())
-                            .getLastPlan()
-                            .getBoundStatement()
-                            .readTableIds());
+                    tableIds.addAll(session.bindInEnvironment(
+                            transactions.getTransaction().peekCatalog(true),
+                            session.settings.getValues(),
+                            new SearchPathFilter(session.getAccess(), false),
+                            environment -> Binder.resolveScannedTableIds(sql, environment)));
                 }
                 if (housekeeping.full()) {
                     new TableVacuum(session)

@@ -6,6 +6,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
@@ -58,7 +59,8 @@ final class BindContext {
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, List<Expression>> inlinedArguments = new IdentityHashMap<>(0);
     private int repeatedCallCount;
-    private @Nullable FunctionDefinition replacedFunction;
+    private SchemaCatalog objectCatalog;
+    private final List<List<String>> labelResults = new ArrayList<>(0);
     private int groupingSetDepth;
     private boolean trustsDeclaredVolatility;
     private @Nullable Map<Integer, String> qualifiedParameters;
@@ -97,6 +99,7 @@ final class BindContext {
 
     BindContext(BindEnvironment environment, String source, List<SqlType> parameterTypes, SchemaHistory history) {
         this.environment = environment;
+        this.objectCatalog = environment.catalog();
         this.zonedLiterals = new ZonedLiterals(environment.literalTimeZone());
         this.pastTables = new PastTables(this, history);
         this.history = history;
@@ -481,20 +484,23 @@ final class BindContext {
         return repeatedCallCount;
     }
 
-    /** Makes later calls expand {@code function}, instead of the one with its id in the catalog. */
-    void setReplacedFunction(@Nullable FunctionDefinition function) {
-        replacedFunction = function;
+    /** Makes later expressions use the functions and enum labels of {@code catalog}, instead of those of the environment. */
+    void setObjectCatalog(SchemaCatalog catalog) {
+        objectCatalog = catalog;
+    }
+
+    SchemaCatalog getObjectCatalog() {
+        return objectCatalog;
+    }
+
+    /** Returns the mutable list of the results of {@code enum_range}, {@code enum_first} and {@code enum_last}, which are bound as constants. */
+    List<List<String>> getLabelResults() {
+        return labelResults;
     }
 
     /** Returns the overloads of {@code name} in the current text. */
     List<FunctionDefinition> listFunctions(QualifiedName name) {
-        FunctionDefinition replacement = replacedFunction;
-        List<FunctionDefinition> functions = getObjectNames().listFunctions(name.parts());
-        return replacement == null
-                ? functions
-                : functions.stream()
-                        .map(function -> function.id() == replacement.id() ? replacement : function)
-                        .toList();
+        return getObjectNames().listFunctions(name.parts());
     }
 
     /** Runs {@code binder} without expanding the functions that are declared IMMUTABLE. Its result serves only to test the volatility. */
@@ -551,7 +557,7 @@ final class BindContext {
     /** Stored text names types and functions only by their ids. */
     UserObjectNames getObjectNames() {
         return new UserObjectNames(
-                environment.catalog(), isInStoredText() || findFixedNames().isPresent() ? List.of() : getSearchPath());
+                objectCatalog, isInStoredText() || findFixedNames().isPresent() ? List.of() : getSearchPath());
     }
 
     /** Returns what the names of the current text mean, if that is a resolved body. */

@@ -2,6 +2,8 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ObjectSyntax;
@@ -12,7 +14,9 @@ import io.wharf.sql.ast.StatementSyntax;
 import io.wharf.sql.ast.WriteSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.ParsedStatement;
+import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -76,6 +80,20 @@ public final class Binder {
         return createContext(environment)
                 .getRelations()
                 .resolveRelation(new QualifiedName(nameParts, BindContext.NO_OFFSET));
+    }
+
+    /** Returns the ids of the tables that {@code querySql} scans. The query does not run, so policies and unpopulated views cause no error. */
+    public static List<Long> resolveScannedTableIds(String querySql, BindEnvironment environment) {
+        BindContext context = new BindContext(environment, querySql, List.of(), SchemaHistory.UNAVAILABLE);
+        context.markAsDefinitionOnly();
+        var _ = bindQuery(context, Parser.parseQuery(querySql));
+        return context.getScannedTableIds();
+    }
+
+    /** Throws if {@code changes}, which no bound statement contains, would change the values of a virtual column in {@code catalog}. */
+    public static void checkVirtualColumns(List<SchemaChange> changes, SchemaCatalog catalog) {
+        new VirtualColumns(createContext(new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC)))
+                .checkChanges(changes);
     }
 
     /** Returns a context for names that are not part of a statement's text. */
@@ -154,7 +172,10 @@ public final class Binder {
                                 syntax instanceof SchemaSyntax.AddPartition
                                         ? command
                                         : TableLiterals.completeCommand(
-                                                context, new PartitionChanges(context).completeCommand(command)))
+                                                context,
+                                                new PartitionChanges(context)
+                                                        .completeCommand(
+                                                                new VirtualColumns(context).completeCommand(command))))
                 : command;
     }
 

@@ -187,7 +187,7 @@ final class CloneBinder {
         }
     }
 
-    private static boolean acceptsPastValues(TypeDefinition current, TypeDefinition past) {
+    static boolean acceptsPastValues(TypeDefinition current, TypeDefinition past) {
         return current.hasLabelsOf(past)
                 && Lists.transform(past.checks(), CheckConstraint::sql)
                         .containsAll(Lists.transform(current.checks(), CheckConstraint::sql))

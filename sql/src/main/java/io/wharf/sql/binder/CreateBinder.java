@@ -19,6 +19,7 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.CatalogVectors;
 import io.wharf.sql.system.ObjectNames;
@@ -303,10 +304,14 @@ final class CreateBinder {
                 table,
                 create.relation().ifNotExists());
         boolean inserts = create.withData() && !change.changes().isEmpty();
-        // A value of a past version may precede the constraints of its domain. A NULL may come from an outer join.
+        // A value of a past version may precede the constraints of its domain. Under unchanged constraints, a NULL
+        // comes from an outer join.
         boolean hasDomainValues = context.getPastTables().listTables().isEmpty();
         WriteTarget target = new WriteTarget(context, table, null).skipDomainChecks(_ -> hasDomainValues);
-        target.setDomainTests((_, value) -> new Expression.Not(new Expression.IsNull(context.repeatExpression(value))));
+        target.setDomainTests((index, value) -> context.getPastTables()
+                        .hasNewConstraint(table.columns().get(index).domainId())
+                ? Expressions.TRUE
+                : new Expression.Not(new Expression.IsNull(context.repeatExpression(value))));
         return new Command.CreateTableAs(
                 change,
                 inserts

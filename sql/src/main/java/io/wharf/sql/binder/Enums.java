@@ -35,8 +35,7 @@ record Enums(BindContext context) {
 
     /** An index is bound without a catalog, and a past table may have a dropped type. */
     private Optional<List<String>> findLabels(SqlType type) {
-        return context.getEnvironment()
-                .catalog()
+        return context.getObjectCatalog()
                 .findRelation(type.getEnumId())
                 .map(definition -> ((TypeDefinition) definition).labels());
     }
@@ -171,10 +170,13 @@ record Enums(BindContext context) {
                     yield null;
                 }
                 List<String> labels = getLabels(type);
-                yield name.equals("enum_range")
-                        ? new Expression.Constant(SqlType.createArray(type), labels)
-                        : new Expression.Constant(
-                                type, Iterables.getFirst(name.equals("enum_first") ? labels : labels.reversed(), null));
+                if (name.equals("enum_range")) {
+                    context.getLabelResults().add(labels);
+                    yield new Expression.Constant(SqlType.createArray(type), labels);
+                }
+                String label = Iterables.getFirst(name.equals("enum_first") ? labels : labels.reversed(), null);
+                context.getLabelResults().add(label == null ? List.of() : List.of(label));
+                yield new Expression.Constant(type, label);
             }
             default -> null;
         };

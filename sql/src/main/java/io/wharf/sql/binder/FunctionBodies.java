@@ -193,7 +193,7 @@ public final class FunctionBodies {
         };
     }
 
-    private Command.ChangeSchema completeChanges(Command.ChangeSchema ddl) {
+    Command.ChangeSchema completeChanges(Command.ChangeSchema ddl) {
         Map<Long, Optional<RelationDefinition>> changedRelations = new HashMap<>();
         Set<String> changedNames = new HashSet<>();
         for (SchemaChange change : ddl.changes()) {
@@ -238,7 +238,7 @@ public final class FunctionBodies {
         }
     }
 
-    private static boolean hasSameName(RelationDefinition relation, RelationDefinition other) {
+    static boolean hasSameName(RelationDefinition relation, RelationDefinition other) {
         return relation.name().equals(other.name()) && relation.schemaName().equals(other.schemaName());
     }
 

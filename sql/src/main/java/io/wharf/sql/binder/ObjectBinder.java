@@ -413,7 +413,7 @@ final class ObjectBinder {
                         "cannot change the name or remove the default of parameter \"%s\"".formatted(before.name()));
             }
         });
-        return new VirtualColumns(context).replaceFunction(function, "CREATE FUNCTION");
+        return createCommand("CREATE FUNCTION", new SchemaChange.AlterRelation(function));
     }
 
     /** Leaves out the schemas that a caller could supply. A dump is restored with an empty search path. */

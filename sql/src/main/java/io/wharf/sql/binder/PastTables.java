@@ -7,6 +7,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeDefinition;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.plan.Expression;
@@ -37,6 +38,14 @@ final class PastTables {
 
     SchemaCatalog getCatalog(PastTable table) {
         return Objects.requireNonNull(catalogsByVersion.get(table.version()));
+    }
+
+    /** Returns whether the domain {@code domainId} has a constraint that it lacks in a version that the statement reads. */
+    boolean hasNewConstraint(long domainId) {
+        return context.getEnvironment().catalog().findRelation(domainId).orElse(null) instanceof TypeDefinition domain
+                && catalogsByVersion.values().stream()
+                        .anyMatch(catalog -> catalog.findRelation(domainId).orElse(null) instanceof TypeDefinition past
+                                && !CloneBinder.acceptsPastValues(domain, past));
     }
 
     /** Resolves the name of {@code syntax} in the catalog of its version. */

@@ -52,6 +52,7 @@ final class RelationResolver {
     private final Set<RelationUses.PolicySelection> policySelections = new HashSet<>();
     private final Set<Long> accessedTableIds = new HashSet<>();
     private final Set<Long> functionIds = new HashSet<>();
+    private final Set<Long> namedTypeIds = new HashSet<>(0);
     private final Set<Long> policyFunctionIds = new HashSet<>();
     private final Set<RowPolicy.Condition> expandedConditions = new HashSet<>();
     private int scanCount;
@@ -156,6 +157,8 @@ final class RelationResolver {
             if (!expandedConditions.isEmpty()) {
                 policyFunctionIds.add(object.id());
             }
+        } else {
+            namedTypeIds.add(object.id());
         }
         if (!context.isInStoredText()) {
             literalSchemaNames.add(object.schemaName());
@@ -164,6 +167,11 @@ final class RelationResolver {
             }
             Optional.ofNullable(context.findBodyNames()).ifPresent(names -> names.recordName(name, object));
         }
+    }
+
+    /** Returns the ids of the enums and domains that the bound texts name. */
+    Set<Long> getNamedTypeIds() {
+        return Set.copyOf(namedTypeIds);
     }
 
     /** Records that the statement needs USAGE on the schema of {@code relation}. */

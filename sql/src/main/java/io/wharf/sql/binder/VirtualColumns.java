@@ -10,6 +10,8 @@ import io.wharf.data.ObjectReferences;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TypeDefinition;
+import io.wharf.data.UserObject;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Expression;
 import java.time.ZoneOffset;
@@ -18,36 +20,104 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** Keeps the stored values of VIRTUAL columns equal to their expressions when a function that they call is replaced. */
+/**
+ * Keeps the stored values of VIRTUAL columns equal to their expressions. DDL on functions or types after which such a column binds
+ * differently rewrites its table, or is refused.
+ */
 record VirtualColumns(BindContext context) {
-    private static final String REPLACEMENT_HINT =
-            "Give the column an expression without the function with SET EXPRESSION, replace the function, and set the expression again.";
+    private static final String EXPRESSION_HINT =
+            "Give the column another expression with SET EXPRESSION, repeat the statement, and set the expression again.";
 
-    /** Returns the command that stores {@code replacement}, and computes the affected columns again. */
-    Command replaceFunction(FunctionDefinition replacement, String commandTag) {
+    /** Returns {@code command}, extended by a rewrite of the table whose virtual columns it changes. */
+    Command completeCommand(Command command) {
+        if (!(command instanceof Command.ChangeSchema ddl) || !mayChangeColumns(ddl.changes())) {
+            return command;
+        }
         SchemaCatalog catalog = context.getEnvironment().catalog();
-        SchemaChange functionChange = new SchemaChange.AlterRelation(replacement);
-        List<TableDefinition> tables = Streams.stream(Iterables.filter(catalog.getRelations(), TableDefinition.class))
-                .filter(table -> !table.isPartition()
-                        && !listChangedColumns(table, catalog, replacement).isEmpty())
+        SchemaCatalog newCatalog = new ChangedCatalog(
+                catalog, new FunctionBodies(context).completeChanges(ddl).changes());
+        if (ddl.changes().size() == 1
+                && ddl.changes().getFirst() instanceof SchemaChange.AlterRelation(UserObject object)
+                && keepsName(object)) {
+            return addRewrite(ddl, object, newCatalog);
+        }
+        requireSameValues(newCatalog);
+        return command;
+    }
+
+    /** Throws if {@code changes} would change the values of a virtual column. */
+    void checkChanges(List<SchemaChange> changes) {
+        if (mayChangeColumns(changes)) {
+            requireSameValues(new ChangedCatalog(context.getEnvironment().catalog(), changes));
+        }
+    }
+
+    private boolean mayChangeColumns(List<SchemaChange> changes) {
+        SchemaCatalog catalog = context.getEnvironment().catalog();
+        return changes.stream().anyMatch(change -> switch (change) {
+                    case SchemaChange.CreateRelation(UserObject _) -> true;
+                    // The constraints and the default of a domain change no result.
+                    case SchemaChange.AlterRelation(UserObject object) ->
+                        !(object instanceof TypeDefinition type && type.base() != null && keepsName(type));
+                    case SchemaChange.DropRelation(long id) ->
+                        catalog.findRelation(id).orElse(null) instanceof UserObject;
+                    default -> false;
+                })
+                && streamTables(catalog)
+                        .flatMap(VirtualColumns::streamDependentColumns)
+                        .findAny()
+                        .isPresent();
+    }
+
+    private boolean keepsName(UserObject object) {
+        return context.getEnvironment()
+                .catalog()
+                .findRelation(object.id())
+                .filter(old -> FunctionBodies.hasSameName(old, object))
+                .isPresent();
+    }
+
+    private void requireSameValues(SchemaCatalog newCatalog) {
+        for (TableDefinition table : streamTables(newCatalog).toList()) {
+            for (ColumnDefinition column :
+                    listChangedColumns(table, context.getEnvironment().catalog(), newCatalog)) {
+                String subject = "virtual column \"%s\" of table \"%s\"".formatted(column.name(), table.name());
+                throw (tryBindValue(table, column, createValueContext(newCatalog))
+                                        .isEmpty()
+                                ? new WharfException(
+                                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                                        "the expression of %s would be invalid after this statement".formatted(subject))
+                                : WharfException.createUnsupported(
+                                        "changing the function or type to which a name resolves for " + subject))
+                        .withHint("Use CREATE OR REPLACE FUNCTION to change a function. Otherwise: " + EXPRESSION_HINT);
+            }
+        }
+    }
+
+    /** Returns {@code ddl}, which replaces the function or enum {@code object}, with the computation of the affected columns. */
+    private Command addRewrite(Command.ChangeSchema ddl, UserObject object, SchemaCatalog newCatalog) {
+        SchemaCatalog catalog = context.getEnvironment().catalog();
+        List<TableDefinition> tables = streamTables(catalog)
+                .filter(table -> !listChangedColumns(table, catalog, newCatalog).isEmpty())
                 .toList();
         if (tables.isEmpty()) {
-            return new Command.ChangeSchema(commandTag, List.of(functionChange), List.of());
+            return ddl;
         }
         TableDefinition table = tables.getFirst();
         // A command rewrites one table, and evaluates its constraints with the privileges of the statement's user.
         if (tables.size() > 1
-                || !PastReferences.findOwner(catalog, table).equals(PastReferences.findOwner(catalog, replacement))) {
+                || !PastReferences.findOwner(catalog, table).equals(PastReferences.findOwner(catalog, object))) {
             throw WharfException.createUnsupported(
-                            "replacing a function of virtual columns in several tables, or in a table of another owner,")
-                    .withDetail("A virtual column of table \"%s\" calls it.".formatted(table.name()))
-                    .withHint(REPLACEMENT_HINT);
+                            "changing the values of virtual columns in several tables, or in a table of another owner,")
+                    .withDetail("A virtual column of table \"%s\" uses %s."
+                            .formatted(table.name(), DropBinder.describeRelation(object)))
+                    .withHint(EXPRESSION_HINT);
         }
         TypeChanges values = new TypeChanges(context, table);
-        for (ColumnDefinition column : listChangedColumns(table, catalog, replacement)) {
-            if (!IndexBinder.isImmutable(bindValue(table, column, createValueContext(catalog, replacement)))) {
+        for (ColumnDefinition column : listChangedColumns(table, catalog, newCatalog)) {
+            if (!IndexBinder.isImmutable(bindValue(table, column, createValueContext(newCatalog)))) {
                 throw new WharfException(
                         SqlState.INVALID_OBJECT_DEFINITION,
                         "the generation expression of column \"%s\" of table \"%s\" would not be immutable"
@@ -55,16 +125,18 @@ record VirtualColumns(BindContext context) {
             }
             values.recomputeColumn(column);
         }
-        context.setReplacedFunction(replacement);
+        context.setObjectCatalog(newCatalog);
         List<SchemaChange> changes = List.of(
-                functionChange, new SchemaChange.TruncateTable(table.id()), new SchemaChange.AlterRelation(table));
+                new SchemaChange.AlterRelation(object),
+                new SchemaChange.TruncateTable(table.id()),
+                new SchemaChange.AlterRelation(table));
         return new Command.RewriteTable(
                 ForeignKeyChanges.completeChanges(
-                        context, new Command.ChangeSchema(commandTag, changes, List.of()), false),
+                        context, new Command.ChangeSchema(ddl.commandTag(), changes, ddl.notices()), false),
                 Objects.requireNonNull(values.findRewrite(table)));
     }
 
-    /** Throws 0A000 if the rows of {@code table}, which is in {@code pastCatalog}, have results of a function that has been replaced since. */
+    /** Throws 0A000 if the rows of {@code table}, which is in {@code pastCatalog}, have virtual values that its expressions no longer give. */
     void checkPastValues(TableDefinition table, SchemaCatalog pastCatalog, String commandName) {
         SchemaCatalog catalog = context.getEnvironment().catalog();
         // A dropped function has its own error.
@@ -72,26 +144,53 @@ record VirtualColumns(BindContext context) {
                 .anyMatch(id -> catalog.findRelation(id).isEmpty())) {
             return;
         }
-        // ALTER TYPE and ALTER DOMAIN also change a bound expression.
-        List<ColumnDefinition> columns = listChangedColumns(table, pastCatalog, null).stream()
-                .filter(column -> !describeCalledFunctions(table, column, pastCatalog)
-                        .equals(describeCalledFunctions(table, column, catalog)))
-                .toList();
+        List<ColumnDefinition> columns = listChangedColumns(table, pastCatalog, catalog);
         if (!columns.isEmpty()) {
             throw new WharfException(
                             SqlState.FEATURE_NOT_SUPPORTED,
-                            "%s is not supported because a function of virtual column \"%s\" has been replaced since that version"
+                            "%s is not supported because a function or type of virtual column \"%s\" has been replaced since that version"
                                     .formatted(commandName, columns.getFirst().name()))
                     .withHint("Copy the other columns with INSERT ... SELECT with AS OF.");
         }
     }
 
-    /** Returns what determines the results of the functions that {@code column} calls in {@code catalog}, also indirectly. */
-    private static Set<List<?>> describeCalledFunctions(
-            TableDefinition table, ColumnDefinition column, SchemaCatalog catalog) {
-        BindContext valueContext = createValueContext(catalog, null);
-        var _ = tryBindValue(table, column, valueContext);
-        return valueContext.getRelations().listUses().functionIds().stream()
+    private static Stream<TableDefinition> streamTables(SchemaCatalog catalog) {
+        return Streams.stream(Iterables.filter(catalog.getRelations(), TableDefinition.class))
+                .filter(table -> !table.isPartition());
+    }
+
+    /** Returns the virtual columns of {@code table} that may use a user's function or type. */
+    private static Stream<ColumnDefinition> streamDependentColumns(TableDefinition table) {
+        return table.columns().stream()
+                .filter(column -> column.generation() == ColumnDefinition.Generation.VIRTUAL
+                        && (ObjectReferences.streamIds(Objects.requireNonNull(column.defaultSql()))
+                                        .findAny()
+                                        .isPresent()
+                                || table.columns().stream().anyMatch(UserTypes::hasUserType)));
+    }
+
+    /** Returns the virtual columns whose values may differ between {@code oldCatalog} and {@code newCatalog}. */
+    private static List<ColumnDefinition> listChangedColumns(
+            TableDefinition table, SchemaCatalog oldCatalog, SchemaCatalog newCatalog) {
+        return streamDependentColumns(table)
+                .filter(column -> {
+                    BindContext oldContext = createValueContext(oldCatalog);
+                    BindContext newContext = createValueContext(newCatalog);
+                    Optional<Expression> oldValue = tryBindValue(table, column, oldContext);
+                    Optional<Expression> newValue = tryBindValue(table, column, newContext);
+                    // The name, labels and constraints of a type also change a bound expression, without changing its
+                    // results.
+                    return oldValue.isPresent() != newValue.isPresent()
+                            || (!oldValue.equals(newValue)
+                                    && !describeInputs(oldContext).equals(describeInputs(newContext)));
+                })
+                .toList();
+    }
+
+    /** Returns the parts of the catalog that determine the results of the expression that {@code valueContext} has bound. */
+    private static List<Object> describeInputs(BindContext valueContext) {
+        SchemaCatalog catalog = valueContext.getEnvironment().catalog();
+        Set<List<?>> functions = valueContext.getRelations().listUses().functionIds().stream()
                 .map(id -> (FunctionDefinition) catalog.findRelation(id).orElseThrow())
                 .<List<?>>map(function -> List.of(
                         function.id(),
@@ -101,19 +200,7 @@ record VirtualColumns(BindContext context) {
                         function.searchPath(),
                         function.findFixedNames()))
                 .collect(Collectors.toSet());
-    }
-
-    /** Returns the virtual columns whose expressions differ between {@code oldCatalog} and the current catalog with {@code replacement}. */
-    private List<ColumnDefinition> listChangedColumns(
-            TableDefinition table, SchemaCatalog oldCatalog, @Nullable FunctionDefinition replacement) {
-        SchemaCatalog catalog = context.getEnvironment().catalog();
-        return table.columns().stream()
-                .filter(column -> column.generation() == ColumnDefinition.Generation.VIRTUAL
-                        && ObjectReferences.streamIds(Objects.requireNonNull(column.defaultSql()))
-                                .anyMatch(id -> oldCatalog.findRelation(id).orElse(null) instanceof FunctionDefinition)
-                        && !tryBindValue(table, column, createValueContext(oldCatalog, null))
-                                .equals(tryBindValue(table, column, createValueContext(catalog, replacement))))
-                .toList();
+        return List.of(functions, valueContext.getRelations().getNamedTypeIds(), valueContext.getLabelResults());
     }
 
     private static Optional<Expression> tryBindValue(
@@ -127,10 +214,8 @@ record VirtualColumns(BindContext context) {
     }
 
     /** Each expression needs a new context, so that equal expressions have equal symbols. */
-    private static BindContext createValueContext(SchemaCatalog catalog, @Nullable FunctionDefinition replacement) {
-        BindContext valueContext = Binder.createContext(new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC));
-        valueContext.setReplacedFunction(replacement);
-        return valueContext;
+    private static BindContext createValueContext(SchemaCatalog catalog) {
+        return Binder.createContext(new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC));
     }
 
     private static Expression bindValue(TableDefinition table, ColumnDefinition column, BindContext valueContext) {
