@@ -19,8 +19,10 @@ A conflict with those inserts would not cover direct calls of `nextval`, so the 
 **Rejected without a trial.** The source's stored sequence could keep its counter if the copy were checked against the sequence's owning table. After `OWNED BY NONE`, and on each node of an earlier release, nothing would check it,
 so a [revoked role could exhaust the sequence](../access-control/revoked-role-advances-serial.md) again.
 
-**Third fix.** A model-run tester of the second found a new refusal: once the original's default was set again, the unused sequence of a former copy made `setval` 0A000. Neither stored sequence is then known to be the original.
-So one that a definition uses now counts as the original, and the unused ones follow its `setval`. If no definition uses either, both still refuse it, because each may serve direct calls of `nextval`.
+**Still open.** A model-run tester of the second found a new refusal: once the original's default was set again, the unused sequence of a former copy made `setval` 0A000. Neither stored sequence is then known to be the original.
 
-**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; `SequenceTest.sequenceOfASharedCounterOutlastsItsDefault`, `setsASequenceThatOnlyAFormerCopyShares` and `sequenceThatIsSharedByAGrantIsDroppedWithItsDefault`.
-`QueryKnownIssuesTest.sequenceThatAGranteesCopySharesOutlastsItsDefault` is expected to fail.
+**Failed attempt.** A stored sequence that a definition uses counted as the original, and the unused ones followed its `setval`. A model-run tester showed that the original may serve only direct calls of `nextval`, while a default uses the copy's sequence.
+`setval` on the copy then reset the original: 100 rows had 50 ids. The attempt was undone, and no release has it. An exact rule needs the sequence's origin, which is not stored.
+
+**Test.** `DumpTest.cleanRestoreReplacesCopiesOfASerialColumn`; `SequenceTest.sequenceOfASharedCounterOutlastsItsDefault`, `setvalOfACopyDoesNotResetTheOriginal` and `sequenceThatIsSharedByAGrantIsDroppedWithItsDefault`.
+`QueryKnownIssuesTest.sequenceThatAGranteesCopySharesOutlastsItsDefault` and `SequenceKnownIssuesTest.setsASequenceThatOnlyAFormerCopyShares` are expected to fail.

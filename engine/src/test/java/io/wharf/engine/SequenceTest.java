@@ -147,13 +147,12 @@ class SequenceTest extends AccessTestBase {
     }
 
     @Test
-    void setsASequenceThatOnlyAFormerCopyShares() {
+    void setvalOfACopyDoesNotResetTheOriginal() {
         local.execute("""
-                CREATE TABLE items (id serial); CREATE TABLE copied (LIKE items INCLUDING ALL); ALTER TABLE copied ALTER id DROP DEFAULT;
-                ALTER TABLE items ALTER id SET DEFAULT nextval('items_id_seq')""");
-        local.expectError("SELECT setval('copied_id_seq', 1)", "0A000");
-        local.execute("SELECT setval('items_id_seq', 100)");
-        assertThat(local.queryValue(INSERT)).isEqualTo("101");
+                CREATE TABLE items (id serial); CREATE TABLE copied (LIKE items INCLUDING ALL); ALTER TABLE items ALTER id DROP DEFAULT;
+                ALTER TABLE copied ALTER id SET DEFAULT nextval('copied_id_seq') + 1000000; SELECT nextval('items_id_seq')""");
+        local.expectError("SELECT setval('copied_id_seq', 1, false)", "0A000");
+        assertThat(local.queryValue("SELECT nextval('items_id_seq') > 1")).isEqualTo("true");
     }
 
     @ParameterizedTest

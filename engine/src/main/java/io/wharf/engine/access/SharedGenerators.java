@@ -29,7 +29,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -153,22 +152,19 @@ record SharedGenerators(SchemaCatalog catalog, StatementChecker checker, Databas
 
     /**
      * Returns whether a permanent table other than the owner of {@code sequence}, or another stored sequence, takes values from its counter.
-     * For the original table's sequence, that of a former copy counts only while a definition uses it. A stored sequence
-     * does not record its origin, so it counts as the original while a definition uses it.
+     * For the original table's sequence, that of a former copy counts only while a definition uses it.
      */
     static boolean isShared(SequenceDefinition sequence, SchemaCatalog catalog) {
         long counterId = sequence.options().counterId();
         List<Use> uses = USES_BY_CATALOG.getUnchecked(catalog).get(counterId);
-        BooleanSupplier isOriginal = () -> sequence.implicit()
-                ? uses.stream()
-                        .anyMatch(use -> sequence.isOwnedByTable(use.table.id()) && use.identity.sourceTableId() == 0)
-                : isReferenced(sequence, catalog);
+        boolean isOriginal = uses.stream()
+                .anyMatch(use -> sequence.isOwnedByTable(use.table.id()) && use.identity.sourceTableId() == 0);
         return uses.stream()
                         .anyMatch(use -> !sequence.isOwnedByTable(use.table.id())
                                 && !SystemCatalog.isTemporarySchema(use.table.schemaName()))
                 || RelationIndex.of(catalog).listStoredSequences(counterId).stream()
-                        .anyMatch(other -> other.id() != sequence.id()
-                                && (!isOriginal.getAsBoolean() || isReferenced(other, catalog)));
+                        .anyMatch(
+                                other -> other.id() != sequence.id() && (!isOriginal || isReferenced(other, catalog)));
     }
 
     private static boolean isReferenced(SequenceDefinition sequence, SchemaCatalog catalog) {
