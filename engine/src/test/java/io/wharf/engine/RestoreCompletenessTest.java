@@ -296,6 +296,21 @@ class RestoreCompletenessTest extends AccessTestBase {
     }
 
     @Test
+    void pastCloneOfAReaderSkipsTheBlocksThatNodesReservedAfterAReset() {
+        local.execute("""
+                CREATE SEQUENCE ids; CREATE TABLE parcels (id int DEFAULT nextval('ids'));
+                INSERT INTO parcels SELECT FROM generate_series(1, 20); GRANT SELECT ON parcels TO PUBLIC""");
+        String version = readVersion();
+        local.execute("TRUNCATE parcels; SELECT setval('ids', 1, false); INSERT INTO parcels DEFAULT VALUES");
+        first.execute("CREATE TEMP TABLE copied CLONE parcels FOR VERSION AS OF " + version);
+        local.execute("GRANT USAGE ON SEQUENCE ids TO PUBLIC");
+
+        assertThat(first.queryValue("INSERT INTO copied DEFAULT VALUES RETURNING id"))
+                .isEqualTo("21");
+        assertThat(local.queryValue("SELECT nextval('ids')")).isEqualTo("2");
+    }
+
+    @Test
     void defaultNeverNamesADroppedSequence() {
         local.execute(
                 "CREATE TABLE parcels (id serial); CREATE TABLE pallets (id int DEFAULT nextval('parcels_id_seq'))");
