@@ -11,11 +11,15 @@
 The qualified name alone still made each write 42P01 after a rename, and a dump could create the table before the one that it names. No release reads a table's id in a literal, so a rename or move now edits
 the defaults and checks of tables and domains in the same commit. `pg_depend` lists the literals, which orders the dump. A dump leaves a literal of the table itself in its `CREATE TABLE`, which now accepts that.
 
+The default of a function's parameter, and a restored or cloned past definition, kept the former name, and so yielded the OID of a table that had taken it. A rename now edits parameter defaults too, and `PastReferences`
+gives each literal the current name of the table that it named at the past version.
+
 **Cost.** Definitions of earlier releases keep their unqualified names until they are created again. Such a rename is DDL on the edited tables too. The literal still holds a name: it does not prevent `DROP TABLE`, and
-the default of a function's parameter, a restored definition, and one that commits concurrently with the rename keep the former name.
+a definition that commits concurrently with the rename keeps the former name.
 
 **Test.** `StoredDefinitionTest.regtypeLiteralKeepsItsType`, `regclassLiteralOfAReturnBodyKeepsItsTable`, `regclassLiteralOfADefaultIgnoresTheSearchPath`, `regclassLiteralNamesTheCreatedTable` and `regclassLiteralsOfDefaultsAndChecksFollowTheirTable`;
-`DumpTest.objectLiteralsKeepTheirObjects` and `regclassLiteralOfADefaultFollowsItsTable`.
+`DumpTest.objectLiteralsKeepTheirObjects` and `regclassLiteralOfADefaultFollowsItsTable`; `PlannerKnownIssuesTest.regclassLiteralOfAParameterDefaultFollowsItsTable`,
+`regclassLiteralOfARestoredDefaultFollowsItsTable` and `regclassLiteralsOfAPastCloneFollowTheirTables`.
 
-**Open.** Where the literal keeps a former name, each use is 42P01. Once another table has that name, a default stores that table's OID without an error. These tests of `PlannerKnownIssuesTest` are expected to fail:
-`regclassLiteralOfADefaultPreventsTheDropOfItsTable`, `regclassLiteralOfAParameterDefaultFollowsItsTable` and `regclassLiteralOfARestoredDefaultFollowsItsTable`.
+**Open.** Where the literal keeps a former name, each use is 42P01. Once another table has that name, a default stores that table's OID without an error.
+`PlannerKnownIssuesTest.regclassLiteralOfADefaultPreventsTheDropOfItsTable` is expected to fail. Refusing the drop was not tried: `CASCADE`, `DROP SCHEMA` and `DROP OWNED` would have to remove the defaults and checks.

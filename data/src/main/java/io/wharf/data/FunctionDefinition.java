@@ -117,6 +117,20 @@ public record FunctionDefinition(
                 id, newSchemaName, newName, parameters, results, attributes, bodySql, searchPath, comments, resolution);
     }
 
+    public FunctionDefinition withParameters(List<ColumnDefinition> newParameters) {
+        return new FunctionDefinition(
+                id,
+                schemaName,
+                functionName,
+                newParameters,
+                results,
+                attributes,
+                bodySql,
+                searchPath,
+                comments,
+                resolution);
+    }
+
     public FunctionDefinition withBodySql(String newSql) {
         return new FunctionDefinition(
                 id,

@@ -75,7 +75,6 @@ class PlannerKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "table of the literal.*\"routes\"")
     void regclassLiteralOfAParameterDefaultFollowsItsTable() throws SQLException {
         executeSql("""
                 CREATE TABLE routes (id int);
@@ -87,7 +86,6 @@ class PlannerKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "table of the literal.*\"stops\"")
     void regclassLiteralOfARestoredDefaultFollowsItsTable() throws SQLException {
         executeSql(
                 "CREATE TABLE stops (id int); CREATE TABLE stop_changes (table_oid bigint DEFAULT 'stops'::regclass::bigint)");
@@ -97,6 +95,38 @@ class PlannerKnownIssuesTest {
         assertThat(queryRows("INSERT INTO stop_changes DEFAULT VALUES RETURNING table_oid::oid::regclass::text"))
                 .as("table of the literal")
                 .containsExactly("former_stops");
+    }
+
+    @Test
+    void regclassLiteralsOfAPastCloneFollowTheirTables() throws SQLException {
+        executeSql("""
+                CREATE SCHEMA archive; CREATE TABLE docks (id int);
+                CREATE TABLE dock_changes (id serial, own_oid bigint DEFAULT 'dock_changes'::regclass::bigint,
+                    dock_oid bigint DEFAULT 'docks'::regclass::bigint CHECK (dock_oid = 'docks'::regclass::bigint))""");
+        String pastTime = queryRows("SELECT clock_timestamp()::text").getFirst();
+        executeSql("""
+                ALTER TABLE docks SET SCHEMA archive; CREATE TABLE docks (id int);
+                ALTER TABLE dock_changes RENAME TO former_changes""");
+        executeSql("CREATE TABLE cloned_changes CLONE dock_changes FOR SYSTEM_TIME AS OF '%s'".formatted(pastTime));
+        executeSql("RESTORE TABLE dock_changes TO TIMESTAMP AS OF '%s'".formatted(pastTime));
+        String insertSql =
+                "INSERT INTO %s DEFAULT VALUES RETURNING own_oid::oid::regclass::text, dock_oid::oid::regclass::text";
+        assertThat(queryRows(insertSql.formatted("cloned_changes"))).containsExactly("former_changes|archive.docks");
+        assertThat(queryRows(insertSql.formatted("dock_changes"))).containsExactly("dock_changes|archive.docks");
+    }
+
+    @Test
+    void renameKeepsTheCallersOfAFunctionWithARegclassDefault() throws SQLException {
+        executeSql("CREATE ROLE lane_owner; GRANT CREATE ON SCHEMA public TO lane_owner");
+        executeSql("""
+                CREATE TABLE lanes AS SELECT 1 AS id; ALTER TABLE lanes OWNER TO lane_owner;
+                CREATE FUNCTION describe_lanes(table_oid bigint DEFAULT 'lanes'::regclass::bigint) RETURNS text STABLE
+                    RETURN table_oid::oid::regclass::text || (SELECT count(*) FROM lanes);
+                CREATE VIEW lane_descriptions AS SELECT describe_lanes()""");
+        assertThat(queryRows("TABLE lane_descriptions")).containsExactly("lanes1");
+        executeSql(
+                "SET ROLE lane_owner; ALTER TABLE lanes RENAME TO former_lanes; RESET ROLE; CREATE TABLE lanes (id int)");
+        assertThat(queryRows("TABLE lane_descriptions")).containsExactly("former_lanes1");
     }
 
     @ParameterizedTest

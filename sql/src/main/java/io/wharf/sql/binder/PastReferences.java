@@ -36,7 +36,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Maps what a past table refers to, namely sequences, parents and the relations of its policies, to the current catalog. A table
+ * Maps what a past table refers to, namely sequences, parents, regclass literals and the relations of its policies, to the current catalog. A table
  * that is restored after a drop has a new id.
  */
 final class PastReferences {
@@ -174,21 +174,22 @@ final class PastReferences {
         Set<Long> createdIds = Streams.stream(Iterables.filter(sequenceChanges, SchemaChange.CreateRelation.class))
                 .map(create -> create.definition().id())
                 .collect(Collectors.toSet());
-        return target.mapColumns(
-                column -> mapDefault(
-                                column,
-                                id -> createdIds.contains(id)
-                                        ? Optional.of(id)
-                                        : findRecreatedSequence(id)
-                                                .map(RelationDefinition::id)
-                                                .or(() -> findSequenceId(id, this::findRestored)))
-                        .orElseThrow(
-                                () -> new WharfException(
-                                                SqlState.UNDEFINED_TABLE,
-                                                "the sequence of the default of column \"%s\" has been dropped with its column"
-                                                        .formatted(column.name()))
-                                        .withHint(
-                                                "Restore the table of that sequence first, or use CREATE TABLE ... CLONE with AS OF.")));
+        return TableLiterals.updatePastLiterals(target, pastCatalog, this::findRestored)
+                .mapColumns(
+                        column -> mapDefault(
+                                        column,
+                                        id -> createdIds.contains(id)
+                                                ? Optional.of(id)
+                                                : findRecreatedSequence(id)
+                                                        .map(RelationDefinition::id)
+                                                        .or(() -> findSequenceId(id, this::findRestored)))
+                                .orElseThrow(
+                                        () -> new WharfException(
+                                                        SqlState.UNDEFINED_TABLE,
+                                                        "the sequence of the default of column \"%s\" has been dropped with its column"
+                                                                .formatted(column.name()))
+                                                .withHint(
+                                                        "Restore the table of that sequence first, or use CREATE TABLE ... CLONE with AS OF.")));
     }
 
     /**
@@ -230,16 +231,18 @@ final class PastReferences {
 
     /** Returns the target with defaults on the sequences in {@code copiesByPastId}, and without those whose sequences have been dropped. */
     TableDefinition cloneDefaults(Map<Long, SequenceDefinition> copiesByPastId) {
-        return target.mapColumns(column -> mapDefault(
-                        column,
-                        id -> Optional.ofNullable(copiesByPastId.get(id))
-                                .map(SequenceDefinition::id)
-                                .or(() -> findSequenceId(id, this::findSuccessor)))
-                .orElseGet(() -> {
-                    notices.add("the default of column \"%s\" is not copied, because its sequence has been dropped"
-                            .formatted(column.name()));
-                    return column.withDefaultSql(null);
-                }));
+        return TableLiterals.updatePastLiterals(target, pastCatalog, this::findSuccessor)
+                .mapColumns(column -> mapDefault(
+                                column,
+                                id -> Optional.ofNullable(copiesByPastId.get(id))
+                                        .map(SequenceDefinition::id)
+                                        .or(() -> findSequenceId(id, this::findSuccessor)))
+                        .orElseGet(() -> {
+                            notices.add(
+                                    "the default of column \"%s\" is not copied, because its sequence has been dropped"
+                                            .formatted(column.name()));
+                            return column.withDefaultSql(null);
+                        }));
     }
 
     private static Optional<ColumnDefinition> mapDefault(

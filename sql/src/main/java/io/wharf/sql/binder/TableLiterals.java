@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.WharfException;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.FunctionDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -21,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 
 /** A default or check stores the qualified name of the table or view in a {@code regclass} literal. This class keeps that name current. */
@@ -71,7 +73,24 @@ public final class TableLiterals {
         return RelationRenaming.renameRelations(sql, Map.of(), Map.of(), Set.of(), Set.of(), mapValue);
     }
 
-    /** Extends {@code command}, if it renames or moves a table or view, by the tables and domains whose literals name that. */
+    /** Returns {@code sql} itself if {@code mapValue} changes no literal. */
+    private static String replaceLiterals(String sql, UnaryOperator<String> mapValue) {
+        return listLiterals(sql).stream().allMatch(value -> value.equals(mapValue.apply(value)))
+                ? sql
+                : mapLiterals(sql, mapValue);
+    }
+
+    /** Returns {@code table}, whose literals have the names of {@code pastCatalog}, with the names of the relations that {@code findCurrent} returns for the past ids. */
+    static TableDefinition updatePastLiterals(
+            TableDefinition table, SchemaCatalog pastCatalog, LongFunction<Optional<RelationDefinition>> findCurrent) {
+        UnaryOperator<String> mapValue = value -> findRelation(value, pastCatalog)
+                .flatMap(past -> findCurrent.apply(past.id()))
+                .map(TableLiterals::formatLiteral)
+                .orElse(value);
+        return (TableDefinition) mapTexts(table, sql -> replaceLiterals(sql, mapValue));
+    }
+
+    /** Extends {@code command}, if it renames or moves a table or view, by the tables, domains and functions whose literals name that. */
     static Command completeCommand(BindContext context, Command command) {
         if (!(command instanceof Command.ChangeSchema ddl)) {
             return command;
@@ -89,9 +108,7 @@ public final class TableLiterals {
         if (newValues.isEmpty()) {
             return command;
         }
-        UnaryOperator<String> mapSql = sql -> listLiterals(sql).stream().anyMatch(newValues::containsKey)
-                ? mapLiterals(sql, value -> newValues.getOrDefault(value, value))
-                : sql;
+        UnaryOperator<String> mapSql = sql -> replaceLiterals(sql, value -> newValues.getOrDefault(value, value));
         List<SchemaChange> changes = new ArrayList<>();
         Set<Long> alteredIds = new HashSet<>();
         for (SchemaChange change : ddl.changes()) {
@@ -119,6 +136,10 @@ public final class TableLiterals {
             case TypeDefinition domain
             when domain.base() != null ->
                 domain.withDomain(mapDefault(domain.columns().getFirst(), mapSql), mapChecks(domain.checks(), mapSql));
+            case FunctionDefinition function ->
+                function.withParameters(function.parameters().stream()
+                        .map(parameter -> mapDefault(parameter, mapSql))
+                        .toList());
             default -> relation;
         };
     }
