@@ -89,6 +89,15 @@ class StoredDefinitionTest extends EngineTestBase {
     }
 
     @Test
+    void dropOfAFunctionConflictsWithANewVirtualCaller() {
+        createIndirectCallers();
+        local.execute("ALTER TABLE items DROP price");
+        remote.execute("BEGIN; DROP FUNCTION helpers.add_fee");
+        local.execute("ALTER TABLE items ADD price numeric GENERATED ALWAYS AS (compute_price(id)) VIRTUAL");
+        remote.expectError("COMMIT", "40001");
+    }
+
+    @Test
     void ddlThatKeepsVirtualValuesIsAccepted() {
         createIndirectCallers();
         local.execute("""

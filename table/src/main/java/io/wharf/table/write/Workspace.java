@@ -629,7 +629,13 @@ public final class Workspace {
                     relationIds.addAll(listDependencyIds(alter.definition()));
                     alteredIds.add(alter.definition().id());
                 }
-                case SchemaChange.DropRelation drop -> relationIds.add(drop.relationId());
+                case SchemaChange.DropRelation drop -> {
+                    relationIds.add(drop.relationId());
+                    // A new virtual column may call the function from a body in a string, which has no dependencies.
+                    if (base.getCatalog().findRelation(drop.relationId()).orElse(null) instanceof FunctionDefinition) {
+                        alteredIds.add(drop.relationId());
+                    }
+                }
                 case SchemaChange.ReplaceAccessList replace
                 when replace.key() instanceof AccessKey.Relation relation -> {
                     relationIds.add(relation.relationId());
