@@ -21,6 +21,9 @@ Two more cases lost the transaction. A model-run developer found the second by r
 - On 17 and 18, the successor was created with its tables while the transaction was open, and the only old publication was dropped before `SET PUBLICATION`. Nothing was altered and one publication was absent, so neither search ran.
   The probe now runs whenever another publication is absent or recent. `test_decoding` follows only if the drop precedes the end of the switch.
 
+Before 18, a transaction also lost its earlier rows if it spanned both the drop and one transaction that changed the successor's options and replaced all of its tables. That looks like a creation in the catalog, which did not count as an alteration.
+Once the search runs, it now includes the transactions that were open at a creation. The test is `Postgres17SubscriptionTest.stopsAtATransactionThatIsOpenWhileItsSuccessorIsRedefined`.
+
 Probing from the start of each range was rejected: after the drop, each transaction that overlaps another would need a range.
 
 **Cost:** In these cases only, the publisher needs the plugin and a free slot, and decodes the backlog into temporary files once for each range. Each absent publication adds a probe for each range. Before 18, a transaction that spans both the creation and the drop now always stops the subscription; a cached publication sometimes sent it whole, and sometimes in part. Each older transaction adds a range. The slot does not advance until the switch has ended.

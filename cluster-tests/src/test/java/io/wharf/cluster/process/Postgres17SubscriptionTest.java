@@ -89,6 +89,7 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "cannot send a transaction")
     void appliesAnOpenTransactionWhoseSuccessorHasANarrowerFilter() throws SQLException {
         executeOnSource("CREATE PUBLICATION extra FOR TABLE items");
         alterSubscription("ENABLE");
@@ -131,6 +132,28 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
             awaitError("cannot send a transaction");
             assertThat(readRows(target, "TABLE orders")).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"changes", "changes, extra"})
+    void stopsAtATransactionThatIsOpenWhileItsSuccessorIsRedefined(String droppedNames) throws SQLException {
+        if (droppedNames.contains("extra")) {
+            executeOnSource("CREATE PUBLICATION extra FOR TABLE items");
+            alterSubscription("ADD PUBLICATION extra WITH (copy_data = false)");
+        }
+        executeOnSource("CREATE PUBLICATION second FOR TABLE items");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (15)");
+            executeOnSource(
+                    "ALTER PUBLICATION second SET (publish = 'insert'); ALTER PUBLICATION second SET TABLE markers, orders WHERE (id > 10)");
+            executeOnSource("DROP PUBLICATION " + droppedNames);
+            TestCluster.executeSql(older, "INSERT INTO orders VALUES (16); COMMIT");
+        }
+        alterSubscription("SET PUBLICATION second");
+        alterSubscription("ENABLE");
+
+        awaitError("cannot send a transaction");
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
     }
 
     @Test

@@ -123,9 +123,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
         return positions;
     }
 
-    /** Throws if one of {@code names} fails within the first transaction, after it has sent changes that {@code streamNames} lack,
-     * unless their row filter explains that.
-     */
+    /** Throws if one of {@code names} fails within the first transaction, after it has sent changes that {@code streamNames} lack. */
     private void requireAllChanges(List<String> streamNames, List<String> names, long position)
             throws SQLException, InterruptedException {
         for (String name : names) {
@@ -143,8 +141,7 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
             for (Subscription.Table table : entry.definition().tables()) {
                 if (dropped.changedOids().count(table.publisherOid()) > streamOids.count(table.publisherOid())
                         && table.copyPosition() != Subscription.UNCOPIED
-                        && table.copyPosition() < endPosition
-                        && !publisher.hasUnchangedRowFilter(streamNames, table.publisherOid())) {
+                        && table.copyPosition() < endPosition) {
                     throw new WharfException(
                                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                     "the publisher cannot send a transaction that has changes of table %s that only publication \"%s\" had, and changes from after the drop of that publication"

@@ -160,8 +160,11 @@ final class Publisher implements AutoCloseable {
         return false;
     }
 
-    /** Returns the ids of the transactions that may have changed one of the publications after its creation, and since the position of the slot. */
-    List<String> listAlteringTransactions(List<String> publicationNames) throws SQLException {
+    /**
+     * Returns the ids of the transactions that may have changed one of the publications since the position of the slot. One that has written
+     * all catalog rows of a publication counts only if {@code includesCreation}. It has either created or completely redefined that publication.
+     */
+    List<String> listAlteringTransactions(List<String> publicationNames, boolean includesCreation) throws SQLException {
         List<String> transactionIds = new ArrayList<>();
         for (String name : publicationNames) {
             runSql("""
@@ -171,26 +174,10 @@ final class Publisher implements AutoCloseable {
                             UNION ALL SELECT n.xmin FROM pg_publication_namespace n WHERE pnpubid = p.oid) w (id)
                         WHERE pubname = ?)
                     SELECT id FROM writers, pg_replication_slots
-                    WHERE slot_name = ? AND age(id) BETWEEN 0 AND age(catalog_xmin) AND (SELECT count(*) > 1 FROM writers)""", name, subscription.getSlotName()).forEach(row -> transactionIds.add(row.getFirst()));
+                    WHERE slot_name = ? AND age(id) BETWEEN 0 AND age(catalog_xmin) AND (SELECT ?::boolean OR count(*) > 1 FROM writers)""", name, subscription.getSlotName(), Boolean.toString(includesCreation))
+                    .forEach(row -> transactionIds.add(row.getFirst()));
         }
         return transactionIds;
-    }
-
-    /**
-     * Returns whether one of the publications has had its row filter for the table {@code oid} since its creation, or since before the
-     * position of the slot. A table that is older than the row of its publication shows that this row is not from the creation.
-     */
-    boolean hasUnchangedRowFilter(List<String> publicationNames, int oid) throws SQLException {
-        return !runSql(
-                        """
-                        SELECT 1 FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid, pg_replication_slots
-                        WHERE pubname = ANY (?::name[]) AND prrelid = ?::oid AND prqual IS NOT NULL AND slot_name = ?
-                            AND (age(r.xmin) NOT BETWEEN 0 AND age(catalog_xmin) OR (r.xmin = p.xmin
-                                AND NOT EXISTS (SELECT FROM pg_publication_rel o WHERE o.prpubid = p.oid AND age(o.xmin) > age(p.xmin))))""",
-                        PublisherCatalog.formatNameArray(publicationNames.stream()),
-                        Integer.toUnsignedString(oid),
-                        subscription.getSlotName())
-                .isEmpty();
     }
 
     /** Returns whether a stream skips a publication that does not exist at a change's position, instead of failing. */

@@ -238,14 +238,15 @@ final class SubscriptionRun implements AutoCloseable {
                 firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION ? lists.reversed() : lists,
                 position);
         List<String> absentNames = publisher.listAbsentPublications(names);
-        List<String> alteringIds = absentNames.isEmpty() ? List.of() : publisher.listAlteringTransactions(names);
         // A successor lacks the changes from before its creation. The catalog does not show those of an absent one.
         boolean hasRecentSuccessor = absentNames.size() > 1
                 || (!absentNames.isEmpty()
                         && publisher.hasRecentPublication(names.stream()
                                 .filter(name -> !absentNames.contains(name))
                                 .toList()));
-        retainsSlotPosition = !alteringIds.isEmpty() || absentNames.size() > 1;
+        retainsSlotPosition = absentNames.size() > 1
+                || (!absentNames.isEmpty()
+                        && !publisher.listAlteringTransactions(names, false).isEmpty());
         // Before PostgreSQL 18, a range that has a dropped publication ends before the first change after the drop.
         if (hasRecentSuccessor
                 && (publisher.skipsAbsentPublications()
@@ -254,7 +255,8 @@ final class SubscriptionRun implements AutoCloseable {
                     probe.listDropPositions(absentNames, Math.max(slotPosition, definition.getPassedSwitchPosition()));
             retainsSlotPosition |= !dropPositions.isEmpty();
             if (retainsSlotPosition) {
-                range = probe.endAtOlderTransaction(range, names, alteringIds, dropPositions, position);
+                range = probe.endAtOlderTransaction(
+                        range, names, publisher.listAlteringTransactions(names, true), dropPositions, position);
             }
         }
         publisher.releaseSlot(entry);
