@@ -890,6 +890,113 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         assertThat(readRows(target, "TABLE orders")).isEqualTo(readRows(source, "TABLE orders"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void distinguishesAStoredRowWithNullsFromAPendingRow(boolean hasPartitionWithKey) throws Exception {
+        executeOnTarget("CREATE TABLE orders (id int PRIMARY KEY, note text)");
+        executeOnSource("""
+                CREATE TABLE orders (id int NOT NULL, note text) PARTITION BY RANGE (id); ALTER TABLE orders REPLICA IDENTITY FULL;
+                CREATE TABLE first PARTITION OF orders FOR VALUES FROM (0) TO (100); ALTER TABLE first REPLICA IDENTITY FULL;
+                CREATE TABLE second PARTITION OF orders (PRIMARY KEY (id)) DEFAULT;
+                INSERT INTO orders VALUES (1, 'a'), (2, NULL), (10, NULL), (101, NULL), (102, NULL)""");
+        if (!hasPartitionWithKey) {
+            executeOnSource("ALTER TABLE second REPLICA IDENTITY FULL");
+        }
+        createSubscription("TABLE orders WITH (publish_via_partition_root)");
+        describePartitions("(50, NULL), (150, NULL)");
+
+        executeOnSource("""
+                UPDATE orders SET id = id + 1 WHERE id < 10; INSERT INTO orders VALUES (10, 'b'), (100, 'c');
+                UPDATE orders SET note = 'd' WHERE id > 100; UPDATE orders SET id = 103 WHERE id = 102;
+                DELETE FROM orders WHERE (id = 10 AND note IS NULL) OR id IN (100, 101)""");
+
+        awaitRowsWithoutError("TABLE orders");
+    }
+
+    @Test
+    void stopsIfAPartialOldRowMatchesAStoredAndAPendingRow() throws Exception {
+        executeOnTarget("CREATE TABLE orders (id int PRIMARY KEY, month int)");
+        executeOnSource("""
+                CREATE TABLE orders (id int, month int) PARTITION BY LIST (month);
+                CREATE TABLE first PARTITION OF orders (PRIMARY KEY (id)) FOR VALUES IN (1);
+                CREATE TABLE second PARTITION OF orders (PRIMARY KEY (id)) DEFAULT; INSERT INTO orders VALUES (1, 1)""");
+        createSubscription("TABLE orders WITH (publish_via_partition_root)");
+        describePartitions("(2, 1), (3, 2)");
+
+        executeOnSource("INSERT INTO orders VALUES (1, 2); DELETE FROM first WHERE id = 1");
+
+        awaitError("the publisher has two rows");
+    }
+
+    /** Inserts {@code rows} after the copy. The stream describes the table at the first change of each partition, which flushes the pending changes. */
+    private void describePartitions(String rows) throws SQLException {
+        awaitSameRows("TABLE orders");
+        executeOnSource("INSERT INTO orders VALUES " + rows);
+        awaitSameRows("TABLE orders");
+    }
+
+    @Test
+    void copiesNoPartitionThatHasRowsOfTheDefaultPartition() throws Exception {
+        executeOnBoth("""
+                CREATE TABLE orders (id int, month int) PARTITION BY LIST (month); CREATE TABLE other PARTITION OF orders DEFAULT;
+                CREATE TABLE markers (id int)""");
+        executeOnSource("ALTER TABLE other REPLICA IDENTITY FULL; INSERT INTO orders VALUES (1, 1), (2, 1), (3, 2)");
+        createSubscription("ALL TABLES");
+        awaitMarker();
+        executeOnTarget("CREATE TABLE first PARTITION OF orders FOR VALUES IN (1)");
+        executeOnSource("""
+                CREATE TABLE first (LIKE orders);
+                WITH moved AS (DELETE FROM other WHERE month = 1 RETURNING *) INSERT INTO first TABLE moved;
+                ALTER TABLE orders ATTACH PARTITION first FOR VALUES IN (1)""");
+
+        assertThatThrownBy(() -> alterSubscription("REFRESH PUBLICATION")).hasMessageContaining("is not empty");
+
+        executeOnTarget("DELETE FROM first");
+        alterSubscription("REFRESH PUBLICATION");
+        awaitMarker();
+        awaitRowsWithoutError("TABLE orders");
+    }
+
+    @Test
+    void dropsASubscriptionWhoseLoginHasADefaultRole() throws Exception {
+        executeOnBoth("CREATE TABLE markers (id int)");
+        executeOnSource("""
+                CREATE PUBLICATION changes FOR TABLE markers; CREATE ROLE replicators REPLICATION; GRANT SELECT ON markers TO replicators;
+                CREATE ROLE replicator LOGIN REPLICATION NOINHERIT PASSWORD 'secret' IN ROLE replicators;
+                ALTER ROLE replicator SET role = replicators""");
+        executeOnTarget(
+                "CREATE SUBSCRIPTION %1$s CONNECTION 'host=127.0.0.1 port=%2$d dbname=%1$s user=replicator password=secret' PUBLICATION changes"
+                        .formatted(databaseName, postgres.getPort()));
+        awaitMarker();
+        awaitSourceRow("SELECT FROM pg_stat_replication WHERE usename = 'replicator' AND state = 'streaming'");
+
+        executeOnTarget("DROP SUBSCRIPTION " + databaseName);
+
+        assertThat(readRows(source, "SELECT slot_name FROM pg_replication_slots"))
+                .doesNotContain(databaseName);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "23505")
+    void appliesARowWhoseUniqueValueIsTheLaterLargeValueOfAnotherRow() throws Exception {
+        String largeValue = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 500) g)";
+        executeOnBoth("""
+                CREATE TABLE orders (id int, state int, body text, PRIMARY KEY (id, state)); CREATE UNIQUE INDEX ON orders (md5(body));
+                CREATE TABLE markers (id int)""");
+        executeOnSource("INSERT INTO orders VALUES (1, 0, 'a' || %1$s), (3, 0, 'c' || %1$s)".formatted(largeValue));
+        createSubscription("TABLE markers, orders WHERE (state = 1)");
+        awaitMarker();
+        alterSubscription("DISABLE");
+        executeOnSource("UPDATE orders SET state = 1 WHERE id = 1");
+        executeOnSource("INSERT INTO orders VALUES (2, 1, %s)".formatted(largeValue));
+        executeOnSource("UPDATE orders SET state = 1 WHERE id = 3");
+        executeOnSource("DELETE FROM orders WHERE id = 2");
+        executeOnSource("UPDATE orders SET body = %s WHERE id = 1".formatted(largeValue));
+        alterSubscription("ENABLE");
+
+        awaitRowsWithoutError("SELECT id, md5(body) FROM orders");
+    }
+
     @Test
     void appliesEachChangeOnceDuringARefresh() throws Exception {
         subscribeToOrders("id int");

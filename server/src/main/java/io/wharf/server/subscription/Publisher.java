@@ -284,10 +284,10 @@ final class Publisher implements AutoCloseable {
         // The timeout argument of pg_terminate_backend waits in steps of 100 ms, and a switch can need hundreds of
         // streams.
         long startNanos = System.nanoTime();
-        while (!runSql("""
-                SELECT pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-                WHERE slot_name = ? AND application_name = ?""", subscription.getSlotName(), formatApplicationName(entry))
-                        .isEmpty()
+        while (terminateSessions(
+                        "pid IN (SELECT active_pid FROM pg_replication_slots WHERE slot_name = ?) AND application_name = ?",
+                        subscription.getSlotName(),
+                        formatApplicationName(entry))
                 && System.nanoTime() - startNanos < RELEASE_TIMEOUT_NANOS) {
             LockSupport.parkNanos(RELEASE_POLL_NANOS);
         }
@@ -295,9 +295,18 @@ final class Publisher implements AutoCloseable {
 
     /** Ends the sessions in which earlier workers of {@code entry} hold a snapshot for {@link SnapshotReader}. */
     void releaseSnapshots(SubscriptionStore.Entry entry) throws SQLException {
-        runSql(
-                "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = ? AND usename = current_user",
-                formatSnapshotName(entry));
+        terminateSessions("application_name = ? AND usename = session_user", formatSnapshotName(entry));
+    }
+
+    /** Signals the sessions for which {@code condition} holds in pg_stat_activity, and returns whether there were any. */
+    @CanIgnoreReturnValue
+    private boolean terminateSessions(String condition, String... parameters) throws SQLException {
+        // The login's default role lacks the privileges of the login, which owns the sessions.
+        runSql("SET ROLE NONE");
+        List<List<String>> rows =
+                runSql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE " + condition, parameters);
+        runSql("RESET ROLE");
+        return !rows.isEmpty();
     }
 
     /** Throws unless the slot exists, and has the changes from {@code appliedPosition} on. Any slot suffices for position 0. */

@@ -348,6 +348,7 @@ final class SubscriptionCommands {
                     oldTables,
                     table.oid(),
                     local,
+                    session.peekCatalog(),
                     copiesData,
                     name -> !session.executeSql("SELECT 1 FROM %s LIMIT 1".formatted(name.formatSql()))
                             .isEmpty()));

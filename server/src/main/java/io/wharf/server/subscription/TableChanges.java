@@ -6,12 +6,15 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TableDefinition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,10 @@ final class TableChanges {
     /** Empty if rows are identified by all their values. */
     private final List<Integer> keyIndexes;
 
+    private final List<ChangeDecoder.RowChange> unmergedChanges = new ArrayList<>();
+    /** The keys of the stored rows that the pending changes update or delete. */
+    private final Set<List<@Nullable String>> replacedKeys = new HashSet<>();
+
     private final List<List<@Nullable String>> deletedRows = new ArrayList<>();
     /** By the new key. An updated row keeps its unsent values and its local columns, so it cannot be deleted and inserted. */
     private final Map<List<@Nullable String>, Update> updatedRows = new LinkedHashMap<>();
@@ -34,6 +41,9 @@ final class TableChanges {
     private final Map<List<@Nullable String>, List<@Nullable String>> insertedRows = new LinkedHashMap<>();
     /** Old rows that differ from the pending row with their key. The table must have them. */
     private final List<List<@Nullable String>> supersededRows = new ArrayList<>();
+
+    /** Like {@code supersededRows}, but they differ only by NULLs, and may be partial rows. The table must have them with all their values. */
+    private final List<List<@Nullable String>> ambiguousRows = new ArrayList<>();
 
     private final KeylessChanges keylessChanges = new KeylessChanges();
     /** Whether an update has come without its old row, although the publisher's table has no key. Its partitions then have keys. */
@@ -66,6 +76,30 @@ final class TableChanges {
     }
 
     void addChange(ChangeDecoder.RowChange change) {
+        unmergedChanges.add(change);
+    }
+
+    private void mergeChanges() {
+        List<ChangeDecoder.RowChange> changes = List.copyOf(unmergedChanges);
+        unmergedChanges.clear();
+        Supplier<Set<List<@Nullable String>>> storedKeys = Suppliers.memoize(() -> findStoredKeys(changes));
+        changes.forEach(change -> mergeChange(change, storedKeys));
+    }
+
+    /** Returns the keys of the old rows of {@code changes} that the table has. */
+    private Set<List<@Nullable String>> findStoredKeys(List<ChangeDecoder.RowChange> changes) {
+        List<List<@Nullable String>> oldRows = changes.stream()
+                .filter(change -> change.oldRow() != null && !change.omitsOldRow())
+                .map(change -> Objects.requireNonNull(change.oldRow()))
+                .toList();
+        long[] rowCounts = openTable().countRows(keyIndexes, oldRows);
+        return IntStream.range(0, oldRows.size())
+                .filter(index -> rowCounts[index] > 0)
+                .mapToObj(index -> selectKey(oldRows.get(index)))
+                .collect(Collectors.toSet());
+    }
+
+    private void mergeChange(ChangeDecoder.RowChange change, Supplier<Set<List<@Nullable String>>> storedKeys) {
         List<@Nullable String> oldRow = change.oldRow();
         List<@Nullable String> sentRow = change.newRow();
         if (oldRow == null) {
@@ -87,8 +121,7 @@ final class TableChanges {
             rejectPartialRow(selectKey(oldRow));
             assumesUnchangedKeys |=
                     change.omitsOldRow() && relation.keyIndexes().isEmpty();
-            if (relation.keyIndexes().isEmpty() && !change.omitsOldRow() && differsFromPendingRow(oldRow)) {
-                supersededRows.add(oldRow);
+            if (relation.keyIndexes().isEmpty() && !change.omitsOldRow() && supersedeStoredRow(oldRow, storedKeys)) {
                 replaceStoredRow(oldRow, newRow);
             } else {
                 replaceRow(oldRow, newRow);
@@ -96,16 +129,42 @@ final class TableChanges {
         }
     }
 
-    /** The publisher does not enforce a key that only Wharf's table has, so two of its rows can have that key for a time. */
-    private boolean differsFromPendingRow(List<@Nullable String> oldRow) {
+    /**
+     * Returns whether {@code oldRow} is the stored row although a pending row has its key, and then records that the table must have it. The
+     * publisher does not enforce a key that only Wharf's table has, so two of its rows can have that key for a time.
+     */
+    private boolean supersedeStoredRow(
+            List<@Nullable String> oldRow, Supplier<Set<List<@Nullable String>>> storedKeys) {
         List<@Nullable String> key = selectKey(oldRow);
         Update update = updatedRows.get(key);
         List<@Nullable String> pendingRow = update == null ? insertedRows.get(key) : update.newRow();
-        return pendingRow != null
-                && IntStream.range(0, oldRow.size())
-                        .anyMatch(index -> !Objects.equals(oldRow.get(index), pendingRow.get(index))
-                                && !ChangeDecoder.UNCHANGED.equals(pendingRow.get(index))
-                                && (oldRow.get(index) != null || !isPartitioned.get()));
+        if (pendingRow == null) {
+            return false;
+        }
+        int[] differentIndexes = IntStream.range(0, oldRow.size())
+                .filter(index -> !Objects.equals(oldRow.get(index), pendingRow.get(index))
+                        && !ChangeDecoder.UNCHANGED.equals(pendingRow.get(index)))
+                .toArray();
+        if (differentIndexes.length == 0) {
+            return false;
+        } else if (IntStream.of(differentIndexes).allMatch(index -> oldRow.get(index) == null) && isPartitioned.get()) {
+            // The NULLs may be values that the partition has not sent. They are if no other row has the key.
+            if (replacedKeys.contains(key) || !storedKeys.get().contains(key)) {
+                return false;
+            }
+            ambiguousRows.add(oldRow);
+        } else {
+            supersededRows.add(oldRow);
+        }
+        return true;
+    }
+
+    /** Throws unless the table has each of {@code rows}, compared by {@code columnIndexes}, or by all columns if there are none. */
+    private void requireStoredRows(List<Integer> columnIndexes, List<List<@Nullable String>> rows) {
+        int missingIndex = Longs.indexOf(openTable().countRows(columnIndexes, rows), 0);
+        if (missingIndex >= 0) {
+            throw createDuplicateKeyError(selectKey(rows.get(missingIndex)));
+        }
     }
 
     /** The old row of a partition has only the partition's own replica identity, and NULL for the other columns. */
@@ -161,6 +220,7 @@ final class TableChanges {
     }
 
     private void replaceStoredRow(List<@Nullable String> storedRow, @Nullable List<@Nullable String> newRow) {
+        replacedKeys.add(selectKey(storedRow));
         if (newRow == null) {
             deletedRows.add(storedRow);
         } else {
@@ -169,6 +229,7 @@ final class TableChanges {
     }
 
     void applyChanges() {
+        mergeChanges();
         List<KeylessChanges.Change> changes = keylessChanges.takeChanges();
         if (deletedRows.isEmpty() && updatedRows.isEmpty() && insertedRows.isEmpty() && changes.isEmpty()) {
             return;
@@ -193,10 +254,8 @@ final class TableChanges {
         if (assumesUnchangedKeys && Longs.contains(table.countRows(keyIndexes, oldRows), 0)) {
             throw createIdentityError();
         }
-        int missingIndex = Longs.indexOf(table.countRows(keyIndexes, supersededRows), 0);
-        if (missingIndex >= 0) {
-            throw createDuplicateKeyError(selectKey(supersededRows.get(missingIndex)));
-        }
+        requireStoredRows(keyIndexes, supersededRows);
+        requireStoredRows(List.of(), ambiguousRows);
         table.deleteRows(keyIndexes, deletedRows);
         table.updateRows(
                 keyIndexes,
@@ -230,6 +289,8 @@ final class TableChanges {
 
     private void clearRows() {
         supersededRows.clear();
+        ambiguousRows.clear();
+        replacedKeys.clear();
         deletedRows.clear();
         updatedRows.clear();
         insertedRows.clear();

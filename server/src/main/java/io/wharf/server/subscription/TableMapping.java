@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.TableVariant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -54,12 +55,13 @@ final class TableMapping {
 
     /**
      * Returns the table that replaces {@code oldTables}' entries for the publisher's table {@code oid} and for {@code local}. A table that
-     * one side has replaced is copied again, and so must be empty.
+     * one side has replaced is copied again, and so must be empty. So must a partition that may have rows from the default partition.
      */
     static Subscription.Table refreshTable(
             List<Subscription.Table> oldTables,
             int oid,
             TableDefinition local,
+            SchemaCatalog catalog,
             boolean copiesData,
             Predicate<TableName> hasRows) {
         TableName name = TableName.of(local);
@@ -82,7 +84,26 @@ final class TableMapping {
                     .withHint(
                             "Delete its rows first. If they equal the publisher's, refresh WITH (copy_data = false).");
         }
+        if (copiesData && hasCopiedDefaultPartition(oldTables, local, catalog) && hasRows.test(name)) {
+            throw new WharfException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "partition %s must be copied, but is not empty, and may have taken over rows of the subscribed default partition"
+                                    .formatted(name.formatSql()))
+                    .withHint("Delete its rows first. The copy restores those that the publisher's partition has.");
+        }
         return new Subscription.Table(name, oid, copiesData ? Subscription.UNCOPIED : 0, local.id());
+    }
+
+    /** Returns whether {@code local} is a partition, and {@code tables} have copied the default partition of its parent. */
+    private static boolean hasCopiedDefaultPartition(
+            List<Subscription.Table> tables, TableDefinition local, SchemaCatalog catalog) {
+        return local.variant() instanceof TableVariant.Partition partition
+                && catalog.listPartitions(partition.parentId()).stream()
+                        .filter(sibling -> sibling.variant() instanceof TableVariant.Partition bounds
+                                && bounds.values().isEmpty())
+                        .anyMatch(sibling -> tables.stream()
+                                .anyMatch(table -> table.localId() == sibling.id()
+                                        && table.copyPosition() != Subscription.UNCOPIED));
     }
 
     /** Returns those of {@code oldTables} whose rows {@code newTables} continue without a copy, through their partitions or parent. */

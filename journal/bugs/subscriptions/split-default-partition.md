@@ -1,0 +1,13 @@
+# A partition that was split off the default partition had its rows twice
+
+**Found by** a model-run tester of connectors.
+
+**Symptom:** The publisher moved rows from its default partition into a new partition, which Wharf had before it applied that move. After `REFRESH PUBLICATION`, each moved row was there twice, without an error. With a primary key, the copy failed with 23505.
+
+**Cause:** A new partition in Wharf takes over the matching rows of the default partition, so their deletes from the default partition found no row. The refresh then copied the partition without checking that it was empty.
+
+**Fix:** A refresh that would copy a partition with rows fails with 55000 if the subscription has the default partition of that table. Deleting those rows automatically was rejected, because they can be local ones or another subscription's.
+
+**Cost:** Such a partition cannot have rows from another source when its copy is requested. Between its creation and the refresh, the rows that it has taken over get no update or delete from the publisher's default partition.
+
+**Test:** `SubscriptionIntegrityTest.copiesNoPartitionThatHasRowsOfTheDefaultPartition`.
