@@ -56,7 +56,7 @@ The lookup succeeds if the role has `SELECT` on every table and inner view that 
 - The tester reported that a `LATERAL` lookup in a `security_barrier` view with a volatile condition, over a table with a policy, computes a fallible column for another visible row. Its statement was not kept.
   Over 20 forms of the lookup, with 4 policies and 6 conditions, did not show that on b697452f or after the fourth fix, so it has no test.
 
-**Limit.** The analysis assumes that a column of up to 2,000 nodes is deferred, although `ProjectionSplitter` applies that limit after inlining other columns. Exhaustion of memory or time is not classified.
+**Limit.** A column of over 2,000 inlined nodes causes a fence: see `oversized-column-reveals-hidden-row.md`. Exhaustion of memory or time is not classified.
 
 **Cost.** A fenced key lookup is a scan: 0.7 s instead of 1 ms on 2 million rows. It also fails where PostgreSQL's lookup skips the failing row. A function without a failure rule causes a fence even if it cannot fail.
 A policy that casts a setting costs one further query for each statement, and an uncorrelated subquery that can fail runs twice.

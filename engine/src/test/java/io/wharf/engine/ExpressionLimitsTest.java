@@ -45,6 +45,23 @@ class ExpressionLimitsTest extends EngineTestBase {
         }
     }
 
+    /** The grouping key expands to 3^7 column references. */
+    @Test
+    void conditionOnNestedGroupingKeySkipsOtherGroups() {
+        local.execute("""
+                CREATE TABLE orders (tenant int, amount int, quantity int);
+                INSERT INTO orders VALUES (1, 6, 2), (2, 6, 0);
+                SET enable_local_executor = off""");
+        String source = "(SELECT tenant, amount / quantity AS price FROM orders) prices";
+        for (int depth = 0; depth < 7; depth++) {
+            source = "(SELECT CASE WHEN tenant BETWEEN 0 AND 99 THEN tenant END AS tenant, price FROM %s) nested"
+                    .formatted(source);
+        }
+        assertThat(local.query("""
+                SELECT total FROM (SELECT tenant, sum(price) AS total FROM %s GROUP BY tenant) totals
+                WHERE tenant = 1""".formatted(source))).containsExactly("3");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {17, 40})
     void passesWideRowsToGeneralExecutor(int heapPercent) {

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.wharf.common.WharfException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The view {@code visible} computes a failing expression for a row that it then removes. */
@@ -107,6 +110,52 @@ class ViewErrorTest extends EngineTestBase {
             reader.execute("SET enable_local_executor = " + setting);
             reader.expectError("SELECT id FROM listed WHERE id = 1", "22023");
             reader.expectError("SELECT id FROM listed WHERE id = 3", "22023");
+        }
+    }
+
+    /** Each definition of {@code value} is below the node limit of deferred columns, but exceeds it after inlining or constant folding. */
+    private static Stream<String> listOversizedColumnQueries() {
+        String cast = "(SELECT id, content::int AS value FROM contracts)";
+        String mapping = "(SELECT id, CASE %s ELSE value END AS value FROM %%s nested)"
+                .formatted("WHEN value = 100 THEN 0 ".repeat(25));
+        String membership = "(SELECT id, CASE WHEN value = ANY (%s) THEN 0 ELSE value END AS value FROM %s nested)";
+        String branch = "(SELECT id, CASE %s ELSE content::int END AS value FROM contracts)";
+        return Stream.of(
+                mapping.formatted(mapping.formatted(cast)),
+                "(WITH converted AS %s %s)".formatted(mapping.formatted(cast), mapping.formatted("converted")),
+                membership.formatted("'{" + "0,".repeat(2000) + "0}'", cast),
+                membership.formatted("current_setting('app.codes')::int[]", cast),
+                "(SELECT id, value + 1 AS value FROM (%s UNION ALL %s) branches)"
+                        .formatted(
+                                branch.formatted("WHEN id = 100 THEN 0 ".repeat(300)),
+                                branch.formatted("WHEN id = 101 THEN 0 ".repeat(300))));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("listOversizedColumnQueries")
+    void errorOfAnOversizedColumnDoesNotDependOnTheReadersCondition(String query) {
+        TestSession reader = createContracts("true");
+        local.execute("""
+                CREATE TABLE signed AS SELECT 'x' || n AS code FROM generate_series(2, 9) n;
+                CREATE VIEW mapped WITH (security_barrier) AS
+                    SELECT * FROM %s source WHERE 'x' || id IN (SELECT code FROM signed);
+                GRANT SELECT ON mapped TO PUBLIC""".formatted(query));
+        reader.execute("SET app.codes = '{" + "0,".repeat(2000) + "0}'");
+        for (String setting : List.of("on", "off")) {
+            reader.execute("SET enable_local_executor = " + setting);
+            List<String> outcomes = new ArrayList<>();
+            for (int id : List.of(1, 3)) {
+                try {
+                    outcomes.add(reader.query("SELECT value FROM mapped WHERE id = " + id)
+                            .toString());
+                } catch (WharfException error) {
+                    outcomes.add(formatError(error));
+                }
+            }
+            assertThat(outcomes.getFirst())
+                    .as("enable_local_executor = %s", setting)
+                    .isEqualTo(outcomes.getLast())
+                    .doesNotContain("secret");
         }
     }
 

@@ -68,11 +68,13 @@ final class BarrierAnalysis {
 
     private final Set<Expression> fallibleConstants = new LinkedHashSet<>();
     private final DateRangeChecks dateRanges;
+    private final DeferredColumnSizes columnSizes;
     private boolean failsOnValues;
 
     BarrierAnalysis(Plan.SecurityBarrier barrier) {
         conditionSymbols = LiveSymbols.findConditionSymbols(barrier.input());
         dateRanges = new DateRangeChecks(barrier.input());
+        columnSizes = new DeferredColumnSizes(barrier.input());
         visitNode(barrier.input(), false, false);
     }
 
@@ -152,7 +154,7 @@ final class BarrierAnalysis {
         Expression value = assignment.expression();
         if (conditionSymbols.contains(assignment.symbol())
                 || earlySymbols.contains(assignment.symbol())
-                || (mayBeRemoved && !isDeferrable(value))) {
+                || (mayBeRemoved && !isDeferrable(assignment))) {
             earlySymbols.addAll(Expressions.getReferencedSymbols(value));
             visitExpression(value, List.of());
         } else if (mayBeRemoved && !Fallibility.canFail(value)) {
@@ -161,11 +163,12 @@ final class BarrierAnalysis {
         }
     }
 
-    /** Returns whether {@link ColumnDeferral} computes {@code value} only for the remaining rows, if it can fail. */
-    private static boolean isDeferrable(Expression value) {
+    /** Returns whether {@link ColumnDeferral} computes {@code assignment} only for the remaining rows, if it can fail. */
+    private boolean isDeferrable(Plan.Assignment assignment) {
+        Expression value = assignment.expression();
         return Expressions.isRepeatable(value)
                 && !Expressions.getReferencedSymbols(value).isEmpty()
-                && Expressions.countNodes(value) <= ProjectionSplitter.MAX_INLINED_NODE_COUNT;
+                && !columnSizes.mayExceedLimit(assignment);
     }
 
     /** Includes the calls that compute the rows of a table function. A series of integers without a step cannot fail. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits one projection into the columns that it still computes, and the deferred ones, whose operands it passes on. */
 final class ProjectionSplitter {
-    /** Bounds the growth of nested definitions, which are substituted into each other. */
+    /** Bounds the growth of nested definitions, which are substituted into each other. {@link DeferredColumnSizes} must cover each node that counts. */
     static final int MAX_INLINED_NODE_COUNT = 2000;
 
     private final DeferredRows input;

@@ -15,7 +15,8 @@ import java.util.Set;
 
 /** Finds the symbols of one plan that an expression <em>exposes</em>: the occurrence or the message of an error can depend on their values. */
 public final class ExposedSymbols {
-    private static final long MAX_INLINED_REFERENCE_COUNT = 2000;
+    /** DuckDB plans a condition of this size for over 10 s. Above it, a condition no longer guards the fallible columns below a grouping. */
+    private static final long MAX_INLINED_REFERENCE_COUNT = 50_000;
 
     /** The symbols whose definition can fail. Pushdown replaces a reference to a symbol by its definition. */
     private final Set<Symbol> fallibleSymbols = new HashSet<>();
