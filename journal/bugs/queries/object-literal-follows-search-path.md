@@ -14,12 +14,18 @@ the defaults and checks of tables and domains in the same commit. `pg_depend` li
 The default of a function's parameter, and a restored or cloned past definition, kept the former name, and so yielded the OID of a table that had taken it. A rename now edits parameter defaults too, and `PastReferences`
 gives each literal the current name of the table that it named at the past version.
 
-**Cost.** Definitions of earlier releases keep their unqualified names until they are created again. Such a rename is DDL on the edited tables too. The literal still holds a name: it does not prevent `DROP TABLE`, and
-a definition that commits concurrently with the rename keeps the former name.
+**Cost.** Definitions of earlier releases keep their unqualified names until they are created again. Such a rename is DDL on the edited tables too. The literal still holds a name: a
+definition that commits concurrently with the rename keeps the former name.
 
 **Test.** `StoredDefinitionTest.regtypeLiteralKeepsItsType`, `regclassLiteralOfAReturnBodyKeepsItsTable`, `regclassLiteralOfADefaultIgnoresTheSearchPath`, `regclassLiteralNamesTheCreatedTable` and `regclassLiteralsOfDefaultsAndChecksFollowTheirTable`;
 `DumpTest.objectLiteralsKeepTheirObjects` and `regclassLiteralOfADefaultFollowsItsTable`; `PlannerKnownIssuesTest.regclassLiteralOfAParameterDefaultFollowsItsTable`,
 `regclassLiteralOfARestoredDefaultFollowsItsTable` and `regclassLiteralsOfAPastCloneFollowTheirTables`.
 
-**Open.** Where the literal keeps a former name, each use is 42P01. Once another table has that name, a default stores that table's OID without an error.
-`PlannerKnownIssuesTest.regclassLiteralOfADefaultPreventsTheDropOfItsTable` is expected to fail. Refusing the drop was not tried: `CASCADE`, `DROP SCHEMA` and `DROP OWNED` would have to remove the defaults and checks.
+**Open.** Where the literal keeps a former name, each use is 42P01. Once another table has that name, a default stores that table's OID without an error. A model-run tester of stored definitions found these cases. No fix
+has been attempted, and their tests are expected to fail:
+
+- A definition commits concurrently with the rename, in either order. The commit has no precondition on the table of a literal, and the owner does not parse the texts. A concurrent [drop](table-swap-breaks-regclass-literal.md) has no
+  precondition either. `PlannerKnownIssuesTest.regclassLiteralFollowsAConcurrentRename`.
+- The literal is in parentheses, as in `('t')::regclass`, which `RelationRenaming` does not recognize. `PlannerKnownIssuesTest.regclassLiteralInParenthesesFollowsItsTable`.
+- A domain's check or default names a table that has a column of that domain. `pg_dump` reports a dependency loop, and the restore creates neither. It also failed in b697452f, which created each domain before the
+  tables. PostgreSQL's dump adds such a check after the table, but `ADD CONSTRAINT` on a domain in use is 0A000 here. `DumpTest.domainCheckNamesATableOfThatDomain`.

@@ -335,6 +335,21 @@ class DumpTest {
     }
 
     @Test
+    void regclassLiteralOfAParameterDefaultIsRestoredAfterItsTable() {
+        assertRestoredAnswer("""
+                CREATE TABLE facts (id int);
+                CREATE FUNCTION get_oid(table_oid bigint DEFAULT 'facts'::regclass::bigint) RETURNS bigint RETURN table_oid""", "SELECT get_oid()::oid::regclass::text", "facts");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "dependency loop")
+    void domainCheckNamesATableOfThatDomain() {
+        assertRestoredAnswer("""
+                CREATE TABLE facts AS SELECT 1 AS id; CREATE DOMAIN other_oid AS bigint CHECK (VALUE <> 'facts'::regclass::bigint);
+                ALTER TABLE facts ADD table_oid other_oid""", "SELECT id FROM facts", "1");
+    }
+
+    @Test
     void viewDistinguishesTablesOfOneNameAfterAMove() {
         assertRestoredAnswer("""
                 CREATE SCHEMA moved; CREATE SCHEMA sibling;

@@ -67,11 +67,51 @@ class PlannerKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "Expecting code to raise a throwable")
     void regclassLiteralOfADefaultPreventsTheDropOfItsTable() throws SQLException {
         executeSql(
                 "CREATE TABLE trips (id int); CREATE TABLE trip_changes (oid bigint DEFAULT 'trips'::regclass::bigint)");
         assertThatThrownBy(() -> executeSql("DROP TABLE trips")).hasFieldOrPropertyWithValue("SQLState", "2BP01");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "functions after CASCADE.*get_port_oid")
+    void cascadeDropsAFunctionWhoseParameterDefaultNamesTheTable() throws SQLException {
+        executeSql("""
+                CREATE TABLE ports (id int);
+                CREATE FUNCTION get_port_oid(table_oid bigint DEFAULT 'ports'::regclass::bigint) RETURNS bigint RETURN table_oid;
+                DROP TABLE ports CASCADE""");
+        assertThat(queryRows("SELECT proname FROM pg_proc WHERE proname = 'get_port_oid'"))
+                .as("functions after CASCADE")
+                .isEmpty();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "relation \".*piers\" does not exist")
+    void regclassLiteralInParenthesesFollowsItsTable() throws SQLException {
+        executeSql("""
+                CREATE TABLE piers (id int); CREATE TABLE pier_changes (table_oid bigint DEFAULT ('piers')::regclass::bigint);
+                ALTER TABLE piers RENAME TO former_piers""");
+        assertThat(queryRows("INSERT INTO pier_changes DEFAULT VALUES RETURNING table_oid::oid::regclass::text"))
+                .containsExactly("former_piers");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    @KnownIssue(failurePattern = "relation \".*berths\" does not exist")
+    void regclassLiteralFollowsAConcurrentRename(boolean renamesFirst) throws SQLException {
+        executeSql("DROP TABLE IF EXISTS berths, former_berths, berth_changes; CREATE TABLE berths (id int)");
+        String renameSql = "ALTER TABLE berths RENAME TO former_berths";
+        String createSql = "CREATE TABLE berth_changes (table_oid bigint DEFAULT 'berths'::regclass::bigint)";
+        executeSql("BEGIN;" + (renamesFirst ? renameSql : createSql));
+        cluster.executeSql(NODE_ID, renamesFirst ? createSql : renameSql);
+        try {
+            executeSql("COMMIT");
+        } catch (SQLException error) {
+            assertThat(error.getSQLState()).isEqualTo("40001");
+            return;
+        }
+        assertThat(queryRows("INSERT INTO berth_changes DEFAULT VALUES RETURNING table_oid::oid::regclass::text"))
+                .containsExactly("former_berths");
     }
 
     @Test

@@ -110,7 +110,10 @@ final class AccessEditPlanner {
                     key, catalog.getAccessLists().get(key), removed ? null : list));
         });
         changes.addAll(drops);
-        return new Command.ChangeSchema(command.getCommandTag(), changes, notices);
+        Command.ChangeSchema ddl = new Command.ChangeSchema(command.getCommandTag(), changes, notices);
+        return command instanceof AccessEdit.DropOwned edit
+                ? Binder.dropDependentLiterals(ddl, edit.cascade(), environment)
+                : ddl;
     }
 
     private void createSchema(AccessEdit.CreateOwnedSchema edit) {

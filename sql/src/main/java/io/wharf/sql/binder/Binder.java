@@ -96,6 +96,12 @@ public final class Binder {
                 .checkChanges(changes);
     }
 
+    /** Returns {@code ddl}, which no bound statement contains, with the removal of the defaults and checks that name its dropped relations. They are 2BP01 unless {@code cascade}. */
+    public static Command.ChangeSchema dropDependentLiterals(
+            Command.ChangeSchema ddl, boolean cascade, BindEnvironment environment) {
+        return LiteralCascades.completeChanges(createContext(environment), ddl, cascade);
+    }
+
     /** Returns a context for names that are not part of a statement's text. */
     static BindContext createContext(BindEnvironment environment) {
         return new BindContext(environment, "", List.of(), SchemaHistory.UNAVAILABLE);
@@ -166,17 +172,18 @@ public final class Binder {
             case SchemaSyntax.Truncate truncate -> new DropBinder(context).bindTruncate(truncate);
             case SchemaSyntax.Alter alter -> new AlterBinder(context).bindAlter(alter);
         };
-        return syntax instanceof SchemaSyntax
-                ? new FunctionBodies(context)
-                        .completeCommand(
-                                syntax instanceof SchemaSyntax.AddPartition
-                                        ? command
-                                        : TableLiterals.completeCommand(
-                                                context,
-                                                new PartitionChanges(context)
-                                                        .completeCommand(
-                                                                new VirtualColumns(context).completeCommand(command))))
-                : command;
+        if (!(syntax instanceof SchemaSyntax)) {
+            return command;
+        }
+        if (!(syntax instanceof SchemaSyntax.AddPartition)) {
+            command =
+                    new PartitionChanges(context).completeCommand(new VirtualColumns(context).completeCommand(command));
+            command = TableLiterals.completeCommand(context, command);
+            // Other statements than DROP remove a table or view only by CASCADE.
+            command = LiteralCascades.completeCommand(
+                    context, command, !(syntax instanceof SchemaSyntax.Drop drop) || drop.cascade());
+        }
+        return new FunctionBodies(context).completeCommand(command);
     }
 
     private static Command.Query bindArguments(BindContext context, StatementSyntax.ExecuteStatement execute) {

@@ -93,19 +93,25 @@ final class DropBinder {
             boolean cascade,
             List<String> notices) {
         if (!dependents.isEmpty() && !cascade) {
-            throw new WharfException(
-                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                            "cannot drop " + subject + " because other objects depend on it")
-                    .withDetail(dependents.stream()
-                            .map(dependent -> describeRelation(dependent) + " depends on " + subject)
-                            .collect(Collectors.joining("\n")))
-                    .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
+            throw createDependencyError(
+                    subject,
+                    dependents.stream().map(DropBinder::describeRelation).toList());
         }
         dependents.forEach(dependent -> context.getCascadedRelationIds().add(dependent.id()));
         dependents.forEach(dependent -> notices.add("drop cascades to " + describeRelation(dependent)));
         return dependents.reversed().stream()
                 .<SchemaChange>map(dependent -> new SchemaChange.DropRelation(dependent.id()))
                 .toList();
+    }
+
+    static WharfException createDependencyError(String subject, List<String> dependents) {
+        return new WharfException(
+                        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                        "cannot drop " + subject + " because other objects depend on it")
+                .withDetail(dependents.stream()
+                        .map(dependent -> dependent + " depends on " + subject)
+                        .collect(Collectors.joining("\n")))
+                .withHint("Use DROP ... CASCADE to drop the dependent objects too.");
     }
 
     Command bindDrop(SchemaSyntax.Drop drop) {

@@ -70,6 +70,8 @@ final class DependencyRows {
             }
             case FunctionDefinition function -> {
                 addSequences(getRelationAddress(function), SequenceReferences.listIds(function));
+                function.parameters()
+                        .forEach(parameter -> addLiterals(getRelationAddress(function), parameter.defaultSql()));
                 FunctionBodies.findResolution(function, new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC))
                         .stream()
                         .flatMap(resolution -> resolution.listIds().stream())
