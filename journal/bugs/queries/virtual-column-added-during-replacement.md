@@ -12,7 +12,7 @@ The same held for `SET EXPRESSION`, `CREATE TABLE`, `CLONE`, `RESTORE TABLE` and
 its calling tables as known dependents, so the owner refuses the commit after a new one. The list includes the function's own id. An earlier owner ignores the additional ids, and the owner
 does not look for callers if that id is missing, as in the commits of an earlier writer. Indexes need nothing: one that calls a user's function is only declared.
 
-**Cost.** In a transaction block, the later commit is 40001; a single statement runs again. A body in a string counts as calling each function whose name occurs in it. The race remains while the owner or the writer
+**Cost.** In a transaction block, the later commit is 40001; a single statement runs again. `COMMENT ON FUNCTION` also gives the function a new definition version, and so conflicts with DDL or `TRUNCATE` of a calling table; a precondition cannot tell it from a replacement. A body in a string counts as calling each function whose name occurs in it. The race remains while the owner or the writer
 has an earlier release.
 
 **Test.** `StoredDefinitionTest.newVirtualColumnConflictsWithAReplacement` and `concurrentDdlOutsideBlocksKeepsVirtualValuesCurrent`. `DumpTest.virtualColumnFollowsAConcurrentlyReplacedFunction` expected the first commit
