@@ -20,6 +20,8 @@ The check identified a write by its content, which all attempts share, and read 
 
 **Strictness.** We planted a bug that causes false refusals: `TrustedHistory.mayContainWrite` ignored the ancestors. Of the seeds 0 to 249, the old and the new check failed the same 17.
 
+A model-run review found that the new check no longer required the write to be in the history, so ETags of different formats would have passed. It now requires that a node was asked to accept that ETag and each one that a client received for the key, and that the history has a write of that content.
+
 Seed 31976 had been reported too. It passes with the old check at 6df2cec6 and b697452f, so its failure was not examined.
 
 **Test.** `StoreSimulationTest.passesTheSeedOfAWriteRetriedAfterATrustedPairing`.

@@ -33,9 +33,9 @@ public final class RegisterHistory {
         returnedEtags.add(etag);
     }
 
-    /** Returns whether a read or a successful write has returned {@code etag}. Each attempt of a write has its own. */
-    public synchronized boolean hasReturnedEtag(String etag) {
-        return returnedEtags.contains(etag);
+    /** Returns the ETags that reads and successful writes have returned. Each attempt of a write has its own. */
+    public synchronized Set<String> getReturnedEtags() {
+        return Set.copyOf(returnedEtags);
     }
 
     synchronized void addOperation(Operation operation) {

@@ -2,6 +2,7 @@ package io.wharf.store.simulation;
 
 import com.google.protobuf.ByteString;
 import io.wharf.store.proto.Ballot;
+import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.KeyRecord;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.Reply;
@@ -9,6 +10,7 @@ import io.wharf.store.proto.Request;
 import io.wharf.store.proto.ShardMap;
 import io.wharf.store.proto.ShardState;
 import io.wharf.store.proto.Value;
+import io.wharf.store.protocol.BlobFormat;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.protocol.ShardLayout;
 import io.wharf.store.protocol.Witnesses;
@@ -33,6 +35,9 @@ import java.util.stream.Stream;
 
 /** A storage node: the production replicas and tasks over a simulated process and disk. */
 final class SimulatedNode {
+    /** {@code contentPrefix} is empty for a delete, and for a blob that the node lacked. */
+    record ProposedWrite(String key, String etag, ByteString contentPrefix) {}
+
     private static final Settings SETTINGS =
             new Settings(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofMillis(500));
     private static final long MAX_SYNC_NANOS = 3_000_000;
@@ -48,6 +53,7 @@ final class SimulatedNode {
     private final List<SimulatedDisk> snapshots = new ArrayList<>();
     private final List<QueuedWrite> queuedWrites = new ArrayList<>();
     private final Map<String, String> comparedEtags = new HashMap<>();
+    private final List<ProposedWrite> proposedWrites = new ArrayList<>();
     private SimulatedDisk disk = new SimulatedDisk();
 
     private SimulatedProcess process;
@@ -247,6 +253,30 @@ final class SimulatedNode {
         return Objects.requireNonNull(comparedEtags.get(key));
     }
 
+    /** Returns the writes of all accept requests that the node has queued, on any of its disks. */
+    List<ProposedWrite> getProposedWrites() {
+        return proposedWrites;
+    }
+
+    private void recordProposedWrite(KeyRecord record) {
+        BlobBlocks blob = BlobFormat.describeBlob(record.getKey(), record.getValue());
+        ByteString content = disk.hasBlob(blob.getBlobId())
+                ? BlobFormat.sliceContent(blob.toBuilder()
+                        .setBlockCount(1)
+                        .setData(disk.readBlocks(blob))
+                        .build())
+                : record.getContent();
+        proposedWrites.add(new ProposedWrite(
+                record.getKey().toStringUtf8(),
+                formatEtag(record),
+                ByteString.copyFrom(content.substring(0, Math.min(content.size(), Integer.BYTES))
+                        .toByteArray())));
+    }
+
+    private static String formatEtag(KeyRecord record) {
+        return Records.formatEtag(record.getValue().getWriteId());
+    }
+
     boolean excludesNode(int node) {
         return replicas.listStates().stream().anyMatch(state -> Records.excludesNode(state, node));
     }
@@ -282,6 +312,9 @@ final class SimulatedNode {
                             finishOperation.run();
                         });
             }
+            if (request.hasAccept()) {
+                recordProposedWrite(request.getAccept().getRecord());
+            }
             queuedWrites.add(new QueuedWrite(request, replyConsumer));
         } else {
             process.scheduleAction(0, () -> replyConsumer.accept(answerQuery(request)));
@@ -292,9 +325,7 @@ final class SimulatedNode {
         Reply reply = replicas.processQuery(request);
         if (request.hasFetchRecords() && request.getOmitContent()) {
             for (KeyRecord record : reply.getRecordsList()) {
-                comparedEtags.put(
-                        record.getKey().toStringUtf8(),
-                        Records.formatEtag(record.getValue().getWriteId()));
+                comparedEtags.put(record.getKey().toStringUtf8(), formatEtag(record));
             }
         }
         return reply;

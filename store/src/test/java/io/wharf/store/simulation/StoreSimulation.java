@@ -335,9 +335,28 @@ final class StoreSimulation {
 
     /** The trusted disks have lost nothing, so a refusal that names an acknowledged or observed write is false. */
     private void verifyWriteIsUnfinished(FaultInjector.DiscardedWrite write) {
-        assertThat(histories.get(write.key()).hasReturnedEtag(write.etag()))
+        RegisterHistory history = histories.get(write.key());
+        List<SimulatedNode.ProposedWrite> proposedWrites = nodes.stream()
+                .flatMap(node -> node.getProposedWrites().stream())
+                .filter(proposed -> proposed.key().equals(write.key()))
+                .toList();
+        assertThat(proposedWrites)
+                .as("the nodes and the clients use the same ETags for the key of %s", write)
+                .map(SimulatedNode.ProposedWrite::etag)
+                .contains(write.etag())
+                .containsAll(history.getReturnedEtags());
+        proposedWrites.stream()
+                .filter(proposed -> proposed.etag().equals(write.etag())
+                        && !proposed.contentPrefix().isEmpty())
+                .map(proposed -> proposed.contentPrefix().asReadOnlyByteBuffer().getInt())
+                .forEach(number -> assertThat(history.getOperations())
+                        .as("the history has the unfinished write %s with the content %d", write, number)
+                        .extracting(RegisterHistory.Operation::description)
+                        .anyMatch(description ->
+                                description.matches("(put|create|replace \\d+ by) " + number + "(: (true|false))?")));
+        assertThat(history.getReturnedEtags())
                 .as("a client has received the ETag of %s, because of which a node refused to rejoin", write)
-                .isFalse();
+                .doesNotContain(write.etag());
     }
 
     private boolean holdsOnlyMetadata(int index) {
