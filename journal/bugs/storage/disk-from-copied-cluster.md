@@ -102,6 +102,20 @@ The request is an empty `discard_void_records`, which all releases since 13aa3cd
 
 **Tests.** `PairedCopyScenarioTest.preservesTheOriginalBeforeUsingAnUnrecognizedDisk` and `DiscardedWritesTest.preservesTheOriginalBeforeUsingTheDiskOfACopyThatRanWithTwoNodes` rebuild the original from the preserved disk.
 
+## The original's data was not kept with the partner down, or a second time
+
+**Found by** a model-run tester of the previous fix.
+
+**Symptom.** The copy's 31 rows replaced the original's 10, and no node had a new directory in `discarded/`.
+
+**Cause.** The check required an answer of the stamp's partner, but a rejoin can use the complete third replica alone. And a process preserved its disk only once, which a harmless old disk could use up.
+
+**Fix.** A complete source must know the stamp too, since it has rejoined after the pairing. `DiskPreserver` allows another directory once the shard's three replicas have been seen to vote together. So the retries of a rejoin, the restarts during it and the node's other shards share one directory.
+
+**Cost.** Each recovery that is like the use of a copy's disk now leaves a directory, not only the first of a process. So does each use of a recovery option that discards writes.
+
+**Tests.** `PairedCopyScenarioTest.preservesTheOriginalWhileThePartnerOfTheCopyIsDown` and `preservesTheOriginalAgainAfterTheShardHasRecovered`. `preservesOnceWhileARejoinIsRetried` and `preservesNothingAfterRestartsWhileAFormerPartnerIsDown` check the number of directories.
+
 ## Limits
 
 The stamps need cluster format version 5, and the copy's node must have finished its last rejoin, with both peers or with one and a witness. Its map otherwise spreads only if the peers cannot read the register, and one of them is still in the register's shard.
@@ -118,4 +132,6 @@ The original's data is not preserved in these cases:
 
 - The copy's last rejoin left no stamp, and its epoch is not above those of both peers, or one of them is empty or down. It leaves none below cluster format version 5, if it was interrupted, or if an earlier release ran it with two nodes. Without a random stamp, the states are those of a cluster without any fault. Preserving them would leave a directory after ordinary restarts.
 - A node is down when the copy's disk rejoins. The running node preserves its data, and the writes that it had missed remain only on the disk that was replaced.
-- The node has already preserved its disk since its process started.
+- The node has already preserved its disk since its process started, and the shard's three replicas have not voted together since. The request does not identify the disk, so it equals a retry.
+
+`UnrecognizedDiskTest` shows the first and the last case, and is expected to fail.

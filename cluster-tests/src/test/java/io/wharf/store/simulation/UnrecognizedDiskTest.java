@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class UnrecognizedDiskTest extends ScenarioFixture {
     private static final String NODE_STAYS_OUT = "the node keeps its records and stays out";
+    private static final String PRESERVATION_COUNT = "the number of preserved disks";
+    private static final int ORIGINAL_SNAPSHOT = 1;
 
     /** The disks are exactly those of one cluster in which node 1 was rolled back, and node 0 alone has the last writes. */
     @Test
@@ -51,5 +53,58 @@ class UnrecognizedDiskTest extends ScenarioFixture {
         advanceTime(Duration.ofSeconds(5));
 
         assertThat(nodes.get(0).isUp()).as(NODE_STAYS_OUT).isFalse();
+    }
+
+    /** Without stamps, the two disks that answer are those of a cluster without any fault. */
+    @Test
+    @KnownIssue(failurePattern = PRESERVATION_COUNT)
+    void preservesTheOriginalBeforeUsingACopyWithoutStamps() {
+        startCluster(3, 3, 0);
+        runCopyAndStopItsPartner();
+
+        startNodeOnDiskOfCopy();
+
+        assertThat(nodes.get(2).getDisk().getPreservationCount()).as(PRESERVATION_COUNT).isOne();
+    }
+
+    /** The request of the second rejoin equals a retry of the first. */
+    @Test
+    @KnownIssue(failurePattern = PRESERVATION_COUNT)
+    void preservesAgainBeforeAllThreeNodesAreUp() {
+        startCluster(3, 3, 0);
+        runClient(router -> new StoreMembership(router).raiseFormatVersion(ClusterFormat.LATEST_VERSION));
+        advanceTime(Duration.ofSeconds(2));
+        runCopyAndStopItsPartner();
+        startNodeOnDiskOfCopy();
+        assertThat(nodes.get(2).getDisk().getPreservationCount()).isOne();
+        putKeys("later-", 3);
+
+        startNodeOnDiskOfCopy();
+
+        assertThat(nodes.get(2).getDisk().getPreservationCount()).as(PRESERVATION_COUNT).isEqualTo(2);
+    }
+
+    /** Leaves the original running on nodes 0 and 2, and the disk of the copy as the last snapshot of node 0. */
+    private void runCopyAndStopItsPartner() {
+        crashAndExcludeNode(2);
+        // A later purge or join stamp would prove that the copy's disk is old.
+        network.dropRequests(request -> request.hasPreparePurgeEpoch() || request.hasStoreJoinStamp());
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        nodes.forEach(SimulatedNode::crashNode);
+        List.of(0, 1).forEach(faults::startNode);
+        putKeys("copy-", 3);
+        nodes.get(0).takeSnapshot();
+        nodes.forEach(node -> node.restoreSnapshot(ORIGINAL_SNAPSHOT));
+        List.of(0, 1, 2).forEach(faults::startNode);
+        advanceTime(Duration.ofSeconds(5));
+        crashAndExcludeNode(1);
+        putKeys("original-", 3);
+    }
+
+    private void startNodeOnDiskOfCopy() {
+        nodes.get(0).restoreLastSnapshot();
+        faults.startNode(0);
+        advanceTime(Duration.ofSeconds(5));
+        assertKeyCount("copy-", 3);
     }
 }

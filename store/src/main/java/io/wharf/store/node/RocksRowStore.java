@@ -84,7 +84,6 @@ final class RocksRowStore implements RowStore, AutoCloseable {
     private final CompactRangeOptions compactionOptions;
     private final SequenceFile sequenceFile;
     private long batchNumber;
-    private boolean isPreserved;
 
     /** The bytes of the completions since the disk last had space. */
     private long completionBytes;
@@ -416,14 +415,10 @@ final class RocksRowStore implements RowStore, AutoCloseable {
 
     @Override
     public synchronized void preserveDisk() {
-        if (isPreserved) {
-            return;
-        }
         try (Checkpoint checkpoint = Checkpoint.create(database)) {
             DiscardedDirectory copy = new DiscardedDirectory(directory);
             checkpoint.createCheckpoint(copy.getRecordsPath().toString());
             copy.finishCopy();
-            isPreserved = true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (RocksDBException e) {

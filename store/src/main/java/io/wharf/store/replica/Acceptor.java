@@ -32,6 +32,7 @@ final class Acceptor {
     private final RecordTable table;
     private final RowStore rows;
     private final BlobStore blobs;
+    private final DiskPreserver preserver;
 
     /** Promises of the current epoch above the accepted ballot. A restart raises the epoch, so they need no disk write. */
     private final Map<ByteString, Ballot> promises = new HashMap<>();
@@ -41,10 +42,11 @@ final class Acceptor {
 
     private ReplicaStatus status;
 
-    Acceptor(RecordTable table, RowStore rows, BlobStore blobs, long incarnation) {
+    Acceptor(RecordTable table, RowStore rows, BlobStore blobs, DiskPreserver preserver, long incarnation) {
         this.table = table;
         this.rows = rows;
         this.blobs = blobs;
+        this.preserver = preserver;
         this.status = ReplicaStatus.newBuilder()
                 .setState(table.getState())
                 .setIncarnation(incarnation)
@@ -96,7 +98,7 @@ final class Acceptor {
             }
             case DISCARD_VOID_RECORDS -> {
                 if (!status.getState().getDamaged()) {
-                    rows.preserveDisk();
+                    preserver.preserveDisk(request.getShard());
                 }
                 removeRecords(request.getDiscardVoidRecords().getRecordsList());
             }

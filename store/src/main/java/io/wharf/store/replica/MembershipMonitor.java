@@ -75,6 +75,7 @@ final class MembershipMonitor {
     }
 
     void checkMembership() {
+        long preservationCount = replica.getPreserver().getPreservationCount();
         Supplier<WitnessView> witnessPoll = WitnessView.startPoll(shard);
         Map<Integer, Peer> answering = Peer.pollReplicas(shard);
         WitnessView witnesses = witnessPoll.get();
@@ -90,6 +91,9 @@ final class MembershipMonitor {
         removeRejectedDisks(answering, witnesses);
         List<Integer> silentNodes = updateSilentNodes(Sets.union(answering.keySet(), undecidedNodes));
         replica.getDeclaredLostNodes().removeAll(answering.keySet());
+        if (isRecovered(answering.values())) {
+            replica.getPreserver().markShardRecovered(shard.getShard().getFirstSlot(), preservationCount);
+        }
         Peer self = answering.remove(nodeIndex);
         if (self == null) {
             return;
@@ -109,6 +113,17 @@ final class MembershipMonitor {
                 && new ShardLayout(shard.getLatestMap()).allowsFeature(FormatFeature.JOIN_STAMPS)) {
             JoinStamps.stampReplica(self, peers);
         }
+    }
+
+    /** Returns whether all three replicas have caught up and vote together, so that no retry of a rejoin is left. */
+    private static boolean isRecovered(Collection<Peer> replicas) {
+        return replicas.size() == 3
+                && replicas.stream()
+                        .allMatch(member -> member.status().getVoting()
+                                && member.status().getVerified()
+                                && !member.getState().hasExcludedNode()
+                                && TrustedHistory.findNewerSource(member, List.copyOf(replicas))
+                                        .isEmpty());
     }
 
     private JoinStamps.Verdict checkDisk(Peer member, Collection<Peer> replicas, WitnessView witnesses) {

@@ -43,6 +43,7 @@ public final class NodeReplicas {
     private final int nodeIndex;
     private final RowStore rows;
     private final BlobStore blobs;
+    private final DiskPreserver preserver;
     private final long incarnation;
     private final WitnessTable witnessTable;
     private final DiskVerifier verifier;
@@ -62,6 +63,7 @@ public final class NodeReplicas {
         this.nodeIndex = nodeIndex;
         this.rows = rows;
         this.blobs = blobs;
+        this.preserver = new DiskPreserver(rows);
         this.incarnation = incarnation;
         this.witnessTable = new WitnessTable(rows, batch, incarnation);
         NodeRows.readMap(rows).map(ShardLayout::new).ifPresent(layout -> {
@@ -390,7 +392,7 @@ public final class NodeReplicas {
             RecordTable table = new RecordTable(rows, layout, layout.getShard(key), batch);
             ByteString blobId = record.getValue().getBlobId();
             if (blobId.isEmpty()) {
-                new Acceptor(table, rows, blobs, incarnation).removeRecords(List.of(record));
+                new Acceptor(table, rows, blobs, preserver, incarnation).removeRecords(List.of(record));
             } else if (!openDurableTable(layout, layout.getShard(key))
                     .getRecord(key)
                     .getValue()
@@ -411,8 +413,9 @@ public final class NodeReplicas {
     private Replica openReplica(ShardLayout layout, MapShard shard) {
         return new Replica(
                 shard,
-                new Acceptor(new RecordTable(rows, layout, shard, batch), rows, blobs, incarnation),
-                new ReplicaQueries(openDurableTable(layout, shard), blobs));
+                new Acceptor(new RecordTable(rows, layout, shard, batch), rows, blobs, preserver, incarnation),
+                new ReplicaQueries(openDurableTable(layout, shard), blobs),
+                preserver);
     }
 
     private static Request.Builder createRequest(MapShard shard) {

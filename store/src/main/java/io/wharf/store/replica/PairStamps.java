@@ -95,15 +95,21 @@ final class PairStamps {
     /**
      * Returns whether {@code peers} lack the last rejoin of {@code member}, although one of them took part in it, and no witness
      * confirms it. Then that peer has a bad disk, or {@code member} has one from a copy of the cluster.
+     *
+     * @param hasCompleteSource whether one of {@code peers} is complete and votes with {@code member}. If it is the third replica
+     *     of that rejoin, it has rejoined since, and so must know the stamp too
      */
-    static boolean hasUnconfirmedRejoin(Peer member, List<Peer> peers, WitnessView witnesses) {
+    static boolean hasUnconfirmedRejoin(
+            Peer member, List<Peer> peers, boolean hasCompleteSource, WitnessView witnesses) {
         ShardState state = member.getState();
         if (member.status().getVerified() || state.getDamaged()) {
             return false;
         }
         if (hasValidStamp(state)) {
             PairStamp stamp = state.getPairStamp();
-            return peers.stream().anyMatch(peer -> JoinStamps.getPosition(peer) == stamp.getPartnerPosition())
+            return (hasCompleteSource
+                            || peers.stream()
+                                    .anyMatch(peer -> JoinStamps.getPosition(peer) == stamp.getPartnerPosition()))
                     && peers.stream()
                             .noneMatch(peer ->
                                     peer.getState().getKnownPairStampsList().contains(stamp))

@@ -84,10 +84,6 @@ final class RecordTable {
         return rows.hasSpace();
     }
 
-    void preserveDisk() {
-        rows.preserveDisk();
-    }
-
     void putState(ShardState state) {
         batch.put(stateKey, Optional.of(state.toByteString()));
     }

@@ -104,7 +104,9 @@ final class Rejoin {
         List<Peer> peers = listParticipants().stream()
                 .filter(peer -> peer.node() != member.node())
                 .toList();
-        if (PairStamps.hasUnconfirmedRejoin(member, peers, witnesses)) {
+        boolean hasCompleteSource =
+                member.node() == self.node() && peers.stream().anyMatch(this::isCompleteSource);
+        if (PairStamps.hasUnconfirmedRejoin(member, peers, hasCompleteSource, witnesses)) {
             // The guard fails if a peer's status predates the rejoin of member.
             peers.forEach(peer -> peer.callIfUnfenced(shard.createRequest().setGetStatus(true)));
             // A replica preserves its disk before any discard, also an empty one.
@@ -169,7 +171,7 @@ final class Rejoin {
                         .anyMatch(peer -> peer.getState().getPurgedEpoch()
                                         - self.getState().getPurgePreparedEpoch()
                                 >= REBUILD_EPOCH_INCREMENT / 2)) {
-            localReplica.getQueries().preserveDisk();
+            localReplica.getPreserver().preserveDisk(localReplica.getShard().getFirstSlot());
         }
     }
 

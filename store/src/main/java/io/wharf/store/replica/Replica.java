@@ -16,6 +16,7 @@ final class Replica {
     private final MapShard shard;
     private final Acceptor acceptor;
     private final ReplicaQueries queries;
+    private final DiskPreserver preserver;
     private final Set<Integer> declaredLostNodes = ConcurrentHashMap.newKeySet();
     private volatile ReplicaStatus durableStatus;
     private volatile List<Integer> silentNodes = List.of();
@@ -27,10 +28,11 @@ final class Replica {
     private volatile @Nullable String suspensionCause;
     private volatile @Nullable String conflictCause;
 
-    Replica(MapShard shard, Acceptor acceptor, ReplicaQueries queries) {
+    Replica(MapShard shard, Acceptor acceptor, ReplicaQueries queries, DiskPreserver preserver) {
         this.shard = shard;
         this.acceptor = acceptor;
         this.queries = queries;
+        this.preserver = preserver;
         this.durableStatus = acceptor.getStatus();
     }
 
@@ -69,6 +71,10 @@ final class Replica {
 
     ReplicaQueries getQueries() {
         return queries;
+    }
+
+    DiskPreserver getPreserver() {
+        return preserver;
     }
 
     /** Returns the durable status. */

@@ -73,11 +73,6 @@ final class ReplicaQueries {
         return table.hasSpace();
     }
 
-    /** See {@link RowStore#preserveDisk}. */
-    void preserveDisk() {
-        table.preserveDisk();
-    }
-
     boolean hasLostValues() {
         return !table.listLostValues(ByteString.EMPTY, 1).isEmpty();
     }

@@ -20,7 +20,7 @@ public interface RowStore {
     /** Applies the changes atomically and returns once they are durable. An empty value deletes the row. */
     void writeRows(Map<ByteString, Optional<ByteString>> changes);
 
-    /** Keeps the node's present rows and blobs for the operator, before writes are discarded. Only the first call of a run has an effect. */
+    /** Keeps the node's present rows and blobs for the operator, before writes are discarded. Each call makes a copy. */
     void preserveDisk();
 
     /** Returns whether the disk has room for new inline content. Deletes are always admitted. */

@@ -308,6 +308,92 @@ class PairedCopyScenarioTest extends ScenarioFixture {
         restartedNodes.chars().forEach(digit -> faults.restartNode(digit - '0', 0));
         advanceTime(Duration.ofSeconds(8));
 
+        rebuildFromPreservedDisk(preservingNode);
+        assertKeyCount("original-", originalKeyCount);
+        runOnStore(store ->
+                assertThat(store.getObject("key").orElseThrow().content()).isEqualTo(CONTENT));
+    }
+
+    @Test
+    void preservesTheOriginalWhileThePartnerOfTheCopyIsDown() {
+        runCopyWithoutWitness();
+        restartNodes("012");
+        crashAndExcludeNode(1);
+        putKeys("original-", KEY_COUNT);
+
+        nodes.get(0).restoreSnapshot(COPY_SNAPSHOT);
+        restartNodes("0");
+
+        assertPreservationCounts(0, 0, 1);
+        rebuildFromPreservedDisk(2);
+        assertKeyCount("original-", KEY_COUNT);
+        assertKeyCount("copy-", 0);
+    }
+
+    @Test
+    void preservesTheOriginalAgainAfterTheShardHasRecovered() {
+        runCopyWithoutWitness();
+        // The original pairs too, and the partner then returns with an old disk.
+        restartNodes("01");
+        nodes.get(1).restoreSnapshot(ORIGINAL_SNAPSHOT);
+        restartNodes("012");
+        assertPreservationCounts(0, 1, 1);
+        putKeys("original-", KEY_COUNT);
+
+        nodes.get(0).restoreSnapshot(COPY_SNAPSHOT);
+        restartNodes("0");
+
+        assertPreservationCounts(0, 2, 2);
+        rebuildFromPreservedDisk(2);
+        assertKeyCount("original-", KEY_COUNT);
+        assertKeyCount("copy-", 0);
+    }
+
+    @Test
+    void preservesOnceWhileARejoinIsRetried() {
+        runCopyWithoutWitness();
+        restartNodes("012");
+        network.dropRequests(request -> request.hasFence() || outdatesTheCopy(request));
+
+        nodes.get(0).restoreSnapshot(COPY_SNAPSHOT);
+        IntStream.range(0, 3).forEach(_ -> restartNodes("0"));
+
+        assertThat(nodes.get(0).isUp()).isFalse();
+        assertPreservationCounts(0, 1, 1);
+    }
+
+    @Test
+    void preservesNothingAfterRestartsWhileAFormerPartnerIsDown() {
+        startPair(0);
+        restartNodes("01");
+        restartNodes("2");
+        crashAndExcludeNode(1);
+
+        List.of("0", "2", "02", "1").forEach(this::restartNodes);
+
+        assertThat(nodes).allMatch(SimulatedNode::isUp);
+        assertPreservationCounts(0, 0, 0);
+    }
+
+    private void runCopyWithoutWitness() {
+        startCluster(3, 3, 0);
+        finalizeFormat();
+        crashAndExcludeNode(2);
+        nodes.forEach(SimulatedNode::takeSnapshot);
+        network.dropRequests(PairedCopyScenarioTest::outdatesTheCopy);
+        runCopy(1);
+    }
+
+    /** The original would send no join stamp for node 0 if it had kept running beside the copy. */
+    private static boolean outdatesTheCopy(Request request) {
+        return request.hasPreparePurgeEpoch() || request.hasStoreJoinStamp();
+    }
+
+    private void assertPreservationCounts(Integer... expectedCounts) {
+        assertThat(nodes).map(node -> node.getDisk().getPreservationCount()).containsExactly(expectedCounts);
+    }
+
+    private void rebuildFromPreservedDisk(int preservingNode) {
         assertThat(nodes.get(preservingNode).getDisk().findPreservedDisk()).isPresent();
         nodes.forEach(node -> {
             if (node.getNodeIndex() == preservingNode) {
@@ -318,9 +404,6 @@ class PairedCopyScenarioTest extends ScenarioFixture {
         });
         nodes.get(0).acceptDataLoss();
         restartNodes("012");
-        assertKeyCount("original-", originalKeyCount);
-        runOnStore(store ->
-                assertThat(store.getObject("key").orElseThrow().content()).isEqualTo(CONTENT));
     }
 
     private static Reply removeWitnessStamps(Reply reply) {

@@ -25,6 +25,7 @@ final class SimulatedDisk implements RowStore, BlobStore {
     private final Map<ByteString, ByteString> blobs = new TreeMap<>(Records.KEY_ORDER);
     private final NavigableSet<ByteString> unreadableKeys = new TreeSet<>(Records.KEY_ORDER);
     private Optional<SimulatedDisk> preservedDisk = Optional.empty();
+    private int preservationCount;
     private boolean full;
     private long freeBytes = Long.MAX_VALUE;
     private long capacityBytes = Long.MAX_VALUE;
@@ -137,12 +138,15 @@ final class SimulatedDisk implements RowStore, BlobStore {
 
     @Override
     public void preserveDisk() {
-        if (preservedDisk.isEmpty()) {
-            preservedDisk = Optional.of(copyDisk());
-        }
+        preservedDisk = Optional.of(copyDisk());
+        preservationCount++;
     }
 
-    /** Returns the content at the first call of {@link #preserveDisk}. */
+    int getPreservationCount() {
+        return preservationCount;
+    }
+
+    /** Returns the content at the last call of {@link #preserveDisk}. */
     Optional<SimulatedDisk> findPreservedDisk() {
         return preservedDisk;
     }
