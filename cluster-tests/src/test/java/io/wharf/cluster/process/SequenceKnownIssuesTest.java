@@ -86,4 +86,15 @@ class SequenceKnownIssuesTest {
                 .as("rows whose position is out of order")
                 .isZero();
     }
+
+    @Test
+    @KnownIssue(failurePattern = "whose values a copy or the source of its table shares")
+    void setsASequenceThatOnlyAFormerCopyShares() throws SQLException {
+        cluster.executeSql(NODE_ID, """
+                CREATE TABLE orders (id serial); CREATE TABLE staged (LIKE orders INCLUDING ALL); ALTER TABLE staged ALTER id DROP DEFAULT;
+                ALTER TABLE orders ALTER id SET DEFAULT nextval('orders_id_seq')""");
+
+        assertThat(cluster.queryLong(NODE_ID, "SELECT setval('orders_id_seq', 100)"))
+                .isEqualTo(100);
+    }
 }
