@@ -64,7 +64,9 @@ class UnrecognizedDiskTest extends ScenarioFixture {
 
         startNodeOnDiskOfCopy();
 
-        assertThat(nodes.get(2).getDisk().getPreservationCount()).as(PRESERVATION_COUNT).isOne();
+        assertThat(nodes.get(2).getDisk().getPreservationCount())
+                .as(PRESERVATION_COUNT)
+                .isOne();
     }
 
     /** The request of the second rejoin equals a retry of the first. */
@@ -81,7 +83,9 @@ class UnrecognizedDiskTest extends ScenarioFixture {
 
         startNodeOnDiskOfCopy();
 
-        assertThat(nodes.get(2).getDisk().getPreservationCount()).as(PRESERVATION_COUNT).isEqualTo(2);
+        assertThat(nodes.get(2).getDisk().getPreservationCount())
+                .as(PRESERVATION_COUNT)
+                .isEqualTo(2);
     }
 
     /** Leaves the original running on nodes 0 and 2, and the disk of the copy as the last snapshot of node 0. */
