@@ -15,10 +15,10 @@ For DuckDB, a column that expands to over 50,000 column references counts as fal
 because `PredicatePlacement` drops guards of over 2,000 nodes and only DuckDB's pushdown applied them. Without any bound, b697452f answers that query in 1 s for 7 levels and 7 s for 9 (19,683 references),
 and reaches a timeout of 15 s from 10 levels on (59,049). The bound now lies between those. Removing it would turn the queries of `boundsInliningOfNestedColumns` into timeouts.
 
-**Cost.** Such a condition uses no index and prunes no file. Above DuckDB's bound, a fallible column below a grouping, a window or `DISTINCT` can fail on a row that the condition removes. Below it, DuckDB plans for up to about 15 s. With a condition at each level, planning is still slow: about 1 s for 24 levels, and 5 s for 90, on a busy machine.
+**Cost.** Such a condition uses no index and prunes no file. Above DuckDB's bound, a fallible column below a grouping, a window or `DISTINCT` can fail on a row that the condition removes. Below it, DuckDB plans for up to about 15 s. With a condition at each level, planning is still slow: 18 levels took 2 s on the local executor and 18 s on the general one, on a busy machine.
 
 **Limit.** Within one expression, the binder repeats the operand of `NULLIF`, `BETWEEN`, a simple `CASE` and `IN` with columns. Those are bounded only by its limit of a million nodes: 14 nested `NULLIF` calls take seconds,
 17 took over 20 s on the general executor without ending the node, and 18 are error 54001. `Expression.Let` would evaluate the operand once, but counts as volatile, which changes what `GROUP BY`, indexes and generated columns accept. It was not tried.
 
-**Test.** `ExpressionLimitsTest.boundsInliningOfNestedColumns` and `conditionOnNestedGroupingKeySkipsOtherGroups`.
+**Test.** `ExpressionLimitsTest.boundsInliningOfNestedColumns` and `conditionOnNestedGroupingKeySkipsOtherGroups`. `QueryKnownIssuesTest.conditionOnAnOversizedGroupingKeySkipsOtherGroups` is expected to fail.
 `PlannerKnownIssuesTest.bindsANestedOperandOnce` is expected to fail. On a node, a `statement_timeout` of 1 s or 5 s ended 17 nested calls on time, and no process used CPU for them afterwards.

@@ -375,6 +375,20 @@ class QueryKnownIssuesTest {
                 WHERE id + 0 = 1""")).isEqualTo("10");
     }
 
+    /** The grouping key expands to 3^12 column references. */
+    @Test
+    @KnownIssue(failurePattern = "division by zero")
+    void conditionOnAnOversizedGroupingKeySkipsOtherGroups() throws SQLException {
+        String source = "(SELECT tenant, 6 / (2 - tenant) AS price FROM generate_series(1, 2) tenant) prices";
+        for (int depth = 0; depth < 12; depth++) {
+            source = "(SELECT CASE WHEN tenant BETWEEN 0 AND 99 THEN tenant END AS tenant, price FROM %s) nested"
+                    .formatted(source);
+        }
+        assertThat(queryValue("""
+                SELECT total FROM (SELECT tenant, sum(price) AS total FROM %s GROUP BY tenant) totals
+                WHERE tenant = 1""".formatted(source))).isEqualTo("6");
+    }
+
     private static String queryValueAsRole(String role, String sql) throws SQLException {
         try (Connection connection = cluster.openConnection("ingest-0");
                 Statement statement = connection.createStatement()) {
