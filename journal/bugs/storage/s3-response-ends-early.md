@@ -11,8 +11,10 @@ A truncated 404 was 57P03, and a conditional PUT whose response ended before its
 After a body without a declared length, `ObjectDownload` requests the remainder, until the range is complete or the server answers 416 and the ETag is unchanged.
 The marker of an export is read in the same way. A load never took a part of a file, because it knows the size from the listing.
 
-**Limit.** The response to a HEAD request may end after its ETag and before the write id. The outcome of that write is then reported as unknown, or an export fails.
+**Two gaps.** A model-run tester of the fix found that one truncated 404 ended a starting node. `S3ObjectStore.openStore` resolved the key prefix with the only client that had no `RetryPolicy`. It now has the policy and socket timeout of other reads of the catalog.
+The response to a HEAD request could also end after its ETag and before the end of the write id, so the outcome of that write was reported as unknown. `WriteId.findOwnObject` now sends up to four requests while the id is absent or a prefix of its own.
 
-**Cost.** Behind a proxy that sends neither lengths nor chunks, each read of an object takes two more requests.
+**Cost.** Behind a proxy that sends neither lengths nor chunks, each read of an object takes two more requests. A refused write that finds an object without a write id takes three more.
 
 **Test.** The `...AfterTruncatedResponse` tests of `S3ObjectStoreTest` truncate at every 29th byte. They passed once at every byte.
+`opensStoreAfterTruncatedResponse` and `recognisesOwnWriteAfterTruncatedMetadata` show the two gaps.

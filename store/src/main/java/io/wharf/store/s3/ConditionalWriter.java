@@ -100,9 +100,7 @@ final class ConditionalWriter {
 
     /** If the object is another writer's, it may have replaced this write, so the outcome stays unknown. */
     private String findOwnWrite(String key, WriteId writeId, S3Exception refusal) {
-        return fetchMetadata(client, bucket, key)
-                .filter(writeId::matchesObject)
-                .map(HeadObjectResponse::eTag)
+        return writeId.findOwnObject(client, bucket, key)
                 .orElseThrow(() -> new StoreUnavailableException(
                         "the outcome of the repeated write of key " + key + " is unknown", refusal));
     }

@@ -5,14 +5,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -34,13 +32,6 @@ final class FileUploader {
         PutObjectRequest request = builder.contentMD5(payload.computeMd5()).build();
         return UploadWatchdog.runUpload(payload, body -> client.putObject(request, body))
                 .eTag();
-    }
-
-    /** After a lost response, a repeated request finds its own object, or that its upload no longer exists. Returns the ETag. */
-    private static Optional<String> findOwnObject(S3Client client, String bucket, String key, WriteId writeId) {
-        return ConditionalWriter.fetchMetadata(client, bucket, key)
-                .filter(writeId::matchesObject)
-                .map(HeadObjectResponse::eTag);
     }
 
     /** Returns the object's ETag. */
@@ -80,7 +71,7 @@ final class FileUploader {
                 if (e.statusCode() != ConditionalWriter.PRECONDITION_FAILED) {
                     throw e;
                 }
-                return findOwnObject(client, bucket, key, writeId).orElseThrow(() -> e);
+                return writeId.findOwnObject(client, bucket, key).orElseThrow(() -> e);
             }
         }
         long partBytes = Math.max(MIN_PART_BYTES, Math.ceilDiv(sizeBytes, MAX_PART_COUNT));
@@ -117,7 +108,8 @@ final class FileUploader {
                                 .multipartUpload(upload -> upload.parts(parts)))
                         .eTag();
             } catch (SdkException e) {
-                return findOwnObject(client, bucket, key, writeId).orElseThrow(() -> e);
+                // After a lost response, a repeated request finds that its upload no longer exists.
+                return writeId.findOwnObject(client, bucket, key).orElseThrow(() -> e);
             }
         } catch (RuntimeException e) {
             try {

@@ -105,7 +105,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
      */
     public static S3ObjectStore openStore(S3Config config, String markerKey) {
         String keyPrefix;
-        try (S3Client client = createClientBuilder(config).build()) {
+        S3ClientBuilder builder = createClientBuilder(config);
+        builder.overrideConfiguration(RetryPolicy.LOG.applyPolicy(builder.overrideConfiguration(), () -> {}));
+        try (S3Client client = buildClient(builder, DOWNLOAD_SOCKET_TIMEOUT)) {
             keyPrefix = KeyPrefixes.resolvePrefix(client, config, markerKey);
         } catch (SdkException e) {
             throw createRequestError(config, markerKey, e);

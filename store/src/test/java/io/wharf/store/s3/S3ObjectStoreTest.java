@@ -148,13 +148,17 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     }
 
     private static ExternalBucket createProxiedBucket(FaultyProxy proxy) {
-        return new ExternalBucket(new S3Config(
+        return new ExternalBucket(createProxiedConfig(proxy));
+    }
+
+    private static S3Config createProxiedConfig(FaultyProxy proxy) {
+        return new S3Config(
                 config.bucket(),
                 "",
                 config.region(),
                 proxy.getEndpoint(),
                 config.accessKeyId(),
-                config.secretAccessKey()));
+                config.secretAccessKey());
     }
 
     private static S3ObjectStore createStoreWithLiteralPrefix(String keyPrefix) {
@@ -333,6 +337,34 @@ class S3ObjectStoreTest extends ObjectStoreContract {
                 action,
                 (proxiedStore, _) ->
                         assertThat(proxiedStore.getObject("absent")).isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DISCONNECT,23", "DISCONNECT,600", "DISCONNECT_WITHOUT_LENGTH,600"})
+    void opensStoreAfterTruncatedResponse(Action action, long responseBytes) throws IOException {
+        try (FaultyProxy proxy = new FaultyProxy(config.endpoint(), new Fault("GET ", 1, responseBytes, action));
+                S3ObjectStore opened =
+                        S3ObjectStore.openStore(createProxiedConfig(proxy).withKeyPrefix("absent"), MARKER_KEY)) {
+            assertThat(opened.getLocation()).endsWith("/absent/");
+            assertThat(proxy.getMatchCount()).isGreaterThan(1);
+        }
+    }
+
+    @Test
+    void recognisesOwnWriteAfterTruncatedMetadata() throws IOException {
+        Fault lostResponse = new Fault("PUT ", 1, 0, Action.DISCONNECT);
+        try (FaultyProxy putProxy = new FaultyProxy(config.endpoint(), lostResponse);
+                FaultyProxy headProxy = new FaultyProxy(putProxy.getEndpoint(), lostResponse);
+                S3ObjectStore proxiedStore = createProxiedStore(headProxy)) {
+            for (int responseBytes = 0; responseBytes < 900; responseBytes += 29) {
+                putProxy.setFault(lostResponse);
+                headProxy.setFault(new Fault("HEAD ", 1, responseBytes, Action.DISCONNECT));
+                String key = "truncated-head/" + responseBytes;
+                assertThat(proxiedStore.putObjectIfAbsent(key, CONTENT))
+                        .contains(store.getObject(key).orElseThrow().etag());
+                assertThat(headProxy.getMatchCount()).isPositive();
+            }
+        }
     }
 
     @Test
