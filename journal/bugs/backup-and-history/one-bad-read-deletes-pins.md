@@ -8,4 +8,4 @@
 
 **Fix.** The S3 adapter returns no truncated object, and both callers read the object a second time before they discard it. No other code that handles XX001 deletes or replaces a stored object.
 
-**Test.** `PinReaderTest.keepsThePinsOfABackupAfterOneTruncatedRead`.
+**Test.** `PinReaderTest.keepsThePinsOfABackupAfterOneTruncatedRead` and `IcebergRegistryTest.readsAnInventoryAgainAfterOneTruncatedRead`.

@@ -8,7 +8,11 @@
 
 **Fix.** The chunks of the first checkpoint above the floor are kept too. A later checkpoint has no other chunk from below the floor.
 
-**Limit.** The case remains if the first manifest above the floor is also one that the root never named, with other chunks.
+**Limit.** The case remains if the first manifest above the floor is also one that the root never named, with other chunks. That takes a lost object and two abandoned checkpoints, and harms no current checkpoint or data file.
+`GarbageCollectionTest.keepsChunksOfRetainedCheckpointsIfTheRootNeverNamedTheManifestAboveAMissingOne` shows it, and is expected to fail.
+
+**Rejected attempt.** That test passes if the collector reads every manifest up to the first sample of the retention, which the root has named. But those are all checkpoints of a 16th of the retention, up to 45 hours, read one by one within a round.
+The collector cannot confine that to this case, because a duplicate looks like the manifest that the root named.
 
 **Cost.** One more listing and read each time the floor rises, during the first history retention after a collector's start.
 

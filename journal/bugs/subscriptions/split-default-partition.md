@@ -8,6 +8,11 @@
 
 **Fix:** A refresh that would copy a partition with rows fails with 55000 if the subscription has the default partition of that table. Deleting those rows automatically was rejected, because they can be local ones or another subscription's.
 
-**Cost:** Such a partition cannot have rows from another source when its copy is requested. Between its creation and the refresh, the rows that it has taken over get no update or delete from the publisher's default partition.
+**Cost:** Such a partition cannot have rows from another source when its copy is requested.
+
+**Still open:** If the partitions are published separately, the rows that a new partition in Wharf has taken over get no update or delete from the publisher's default partition, without an error.
+`SubscriptionIntegrityTest.appliesChangesOfTheDefaultPartitionToRowsThatANewPartitionHasTakenOver` shows it, and is expected to fail.
+Two fixes were considered, and neither was built. Applying those changes to the whole partitioned table could delete local rows, another subscription's, or rows that a copy of the new partition has just restored.
+Refusing the partition would also refuse it after the publisher has moved its rows, unless Wharf asked the publisher during the DDL.
 
 **Test:** `SubscriptionIntegrityTest.copiesNoPartitionThatHasRowsOfTheDefaultPartition`.

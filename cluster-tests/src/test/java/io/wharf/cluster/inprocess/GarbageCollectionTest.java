@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.JsonObjects;
+import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
 import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.PinnedSnapshot;
@@ -470,6 +471,16 @@ class GarbageCollectionTest extends InProcessCluster {
 
     @Test
     void keepsChunksOfRetainedCheckpointsIfOnlyADuplicateOfTheFloorManifestExists() {
+        assertRetainedChunksSurviveMissingFloorManifest(false);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "chunks of the retained checkpoint")
+    void keepsChunksOfRetainedCheckpointsIfTheRootNeverNamedTheManifestAboveAMissingOne() {
+        assertRetainedChunksSurviveMissingFloorManifest(true);
+    }
+
+    private void assertRetainedChunksSurviveMissingFloorManifest(boolean isNextManifestUnnamed) {
         ManifestLog log = openLog(atOwner);
         waitForCheckpoint(atMaintenance.compactTable());
         trimLogKeepingFiles(atMaintenance.putCounter(100, 1));
@@ -478,6 +489,14 @@ class GarbageCollectionTest extends InProcessCluster {
         var _ = Checkpoints.exportCheckpoint(log, floor, store::putObject);
         atEtl.database.getHistory().setRetention(Duration.ofHours(1));
         waitForCheckpoint(atMaintenance.putCounter(101, 1));
+        if (isNextManifestUnnamed) {
+            HistoryReader history = new HistoryReader(log, createTableStorage(store));
+            LogHead next = history.readVersion(log.readRoot().checkpointVersion());
+            waitForCheckpoint(atMaintenance.putCounter(103, 1));
+            // The result is that of an owner that wrote all chunks anew, and stopped before it updated the root.
+            store.deleteObjects(history.listCheckpointKeys(floor.getVersion() + 1, next.getVersion()));
+            var _ = Checkpoints.exportCheckpoint(log, next, store::putObject);
+        }
         List<String> retainedKeys = Checkpoints.listChunks(log, log.readRoot()).stream()
                 .map(ObjectReference::getKey)
                 .toList();
@@ -493,7 +512,9 @@ class GarbageCollectionTest extends InProcessCluster {
                     .isEmpty();
         });
 
-        assertThat(listKeys(log.getCheckpointPrefix())).containsAll(retainedKeys);
+        assertThat(listKeys(log.getCheckpointPrefix()))
+                .as("chunks of the retained checkpoint")
+                .containsAll(retainedKeys);
     }
 
     private void waitForCheckpoint(long version) {

@@ -958,6 +958,27 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
+    @KnownIssue(failurePattern = "rows of the new partition")
+    void appliesChangesOfTheDefaultPartitionToRowsThatANewPartitionHasTakenOver() throws Exception {
+        executeOnBoth("""
+                CREATE TABLE orders (id int, month int, state int, PRIMARY KEY (id, month)) PARTITION BY LIST (month);
+                CREATE TABLE other PARTITION OF orders DEFAULT; CREATE TABLE markers (id int)""");
+        executeOnSource("INSERT INTO orders VALUES (1, 1, 0), (2, 1, 0), (3, 2, 0)");
+        createSubscription("ALL TABLES");
+        awaitMarker();
+        awaitSameRows("TABLE orders");
+        executeOnTarget("CREATE TABLE first PARTITION OF orders FOR VALUES IN (1)");
+
+        executeOnSource("DELETE FROM orders WHERE id = 1; UPDATE orders SET state = 1");
+        awaitMarker();
+
+        assertThat(readRows(target, "TABLE other")).containsExactly("3|2|1");
+        assertThat(readRows(target, "TABLE first"))
+                .as("rows of the new partition")
+                .containsExactly("2|1|1");
+    }
+
+    @Test
     void dropsASubscriptionWhoseLoginHasADefaultRole() throws Exception {
         executeOnBoth("CREATE TABLE markers (id int)");
         executeOnSource("""

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.wharf.catalog.JsonObjects;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.InMemoryObjectStore;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +72,32 @@ class IcebergRegistryTest {
         store.concurrentChange = () -> registry.setEnabled(2, false, format);
         registry.setEnabled(1, true, format);
         assertThat(registry.readPublications().get(1L).enabled()).isTrue();
+    }
+
+    @Test
+    void readsAnInventoryAgainAfterOneTruncatedRead() {
+        AtomicInteger truncationCount = new AtomicInteger(1);
+        InMemoryObjectStore truncatingStore = new InMemoryObjectStore() {
+            @Override
+            public synchronized Optional<StoredObject> getObject(String key) {
+                return super.getObject(key)
+                        .map(object -> truncationCount.getAndDecrement() > 0
+                                ? new StoredObject(object.content().substring(0, 10), object.etag())
+                                : object);
+            }
+        };
+        var inventory = new IcebergRegistry.Inventory(Map.of(), "{}", List.of("metadata"), Map.of("retired", 1L));
+        new JsonObjects(truncatingStore).writeValue("inventory", inventory);
+        var publication = new IcebergRegistry.Publication(true, "inventory", "metadata", 0, null);
+        var truncatedRegistry = new IcebergRegistry(new ManifestLog(truncatingStore, "freight"));
+
+        assertThat(truncatedRegistry.readInventory(publication)).isEqualTo(inventory);
+
+        truncationCount.set(2);
+        assertThatThrownBy(() -> truncatedRegistry.readInventory(publication))
+                .isInstanceOfSatisfying(
+                        WharfException.class,
+                        error -> assertThat(error.getSqlState()).isEqualTo(SqlState.DATA_CORRUPTED));
     }
 
     /** The publisher removes a disabled publication, so table 1 returns to its first state. */
