@@ -14,9 +14,12 @@ A model-run tester of the fixes showed that the rows of one call of a lateral `u
 A source that started from a table, as in `FROM batches, unnest(ids)`, got no numbers at all, and the manual was first changed to require `ORDER BY`. It is now numbered after the call, and the table's conditions
 move below the numbering, where they still reach indexes and guard the call. A join above a list also changed which row of a repeated key applied first, so an upsert now sorts such a source by the same numbers.
 
-A model-run tester of transactions found that a recomputed row kept its number although its sort key had changed. Such a catch-up now runs the statement again whole,
-unless the order cannot have changed: the source is unchanged, is sorted by the target's primary key, or takes its keys from an unchanged list.
+**Cost.** The source is numbered on one thread. A catch-up that returns a further key runs the statement again whole.
 
-**Cost.** The source is numbered on one thread. A catch-up that returns a further key, or recomputes a row while the order may have changed, runs the statement again whole. After two slow runs, that is 40001.
+**Still open.** A model-run tester of transactions found that a recomputed row keeps its number although its sort key has changed. The rows and the stored data are correct, but their order is that of the first run.
 
-**Test.** `ReturningOrderTest`.
+**Failed attempt.** A catch-up ran the statement again whole if any source table had changed, unless the source was sorted by the target's primary key or took its keys from an unchanged list.
+A model-run tester of foreign keys showed that an upsert or `MERGE` of 60,000 rows with `RETURNING` then got 40001 beside ingest in 12 of 12 runs, even if its order was undefined or could not change.
+That is worse than the bug, so it was reverted. An exact fix must keep the sort key of each returned row.
+
+**Test.** `ReturningOrderTest`, where `ingestIntoTheSourceCausesNoCompleteRerun` fails with that attempt. `SharedDataTest.returningFollowsASortKeyThatACatchUpChanges` is expected to fail.

@@ -55,8 +55,8 @@ class KeptOrphanTest extends EngineTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '#', textBlock = """
-            true # DELETE FROM parents WHERE id = 1; :add INITIALLY DEFERRED NOT VALID; INSERT INTO children VALUES (2)
-            true # UPDATE parents SET id = 5 WHERE id = 1; :add INITIALLY DEFERRED NOT VALID; UPDATE children SET id = id; DELETE FROM parents WHERE id = 5
+            false # DELETE FROM parents; :add INITIALLY DEFERRED NOT VALID; INSERT INTO parents VALUES (1), (2); DELETE FROM parents WHERE id = 1
+            false # TRUNCATE parents; :add INITIALLY DEFERRED NOT VALID; INSERT INTO parents VALUES (1), (2); UPDATE parents SET id = 10 WHERE id = 1
             false # DELETE FROM parents WHERE id = 1; :add INITIALLY DEFERRED NOT VALID; INSERT INTO children VALUES (1)
             false # DELETE FROM parents WHERE id = 1; :add INITIALLY DEFERRED NOT VALID; DELETE FROM parents WHERE id = 2
             false # SAVEPOINT s; DELETE FROM parents; :add INITIALLY DEFERRED NOT VALID; ROLLBACK TO s; :add INITIALLY DEFERRED NOT VALID; DELETE FROM parents

@@ -127,20 +127,24 @@ class ReturningOrderTest extends EngineTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {UPSERT, MERGE})
-    void catchUpFollowsAChangedSortKey(String template) {
-        local.execute("CREATE TABLE staging (id bigint PRIMARY KEY, score int)");
-        for (String source : List.of(
-                "SELECT id FROM staging ORDER BY score",
-                "SELECT id FROM generate_series(3, 1, -1) n JOIN staging ON score = n",
-                "SELECT DISTINCT ON (score) id FROM staging ORDER BY score, id")) {
-            local.execute("DELETE FROM staging; INSERT INTO staging VALUES (1, 1), (2, 2), (3, 3)");
-            remote.execute("BEGIN");
-            Supplier<TestSession.Result> result = remote.executeWithheld(template.replace(":source", source));
-            local.execute("UPDATE staging SET score = 4 - score; UPDATE target SET v = 5 WHERE id = 2");
-            remote.execute("COMMIT");
-            assertThat(result.get().rows()).as(source).isEqualTo(local.query(source));
-        }
+    @ValueSource(
+            strings = {
+                "SELECT id FROM staging JOIN (VALUES (0), (1)) kinds (kind) ON kind = id % 2",
+                "SELECT id FROM staging JOIN (SELECT DISTINCT ON (id) * FROM prices ORDER BY id, version) p USING (id)",
+                "SELECT id FROM staging WHERE score <= 3 ORDER BY score"
+            })
+    void ingestIntoTheSourceCausesNoCompleteRerun(String source) {
+        local.execute("""
+                CREATE TABLE staging (id bigint PRIMARY KEY, score int); INSERT INTO staging VALUES (1, 1), (2, 2), (3, 3);
+                CREATE TABLE prices AS SELECT id, 1 AS version FROM staging""");
+        remote.execute("BEGIN");
+        Supplier<TestSession.Result> result = remote.executeWithheld(
+                UPSERT.replace("target.v + 1", "(random() * 1e15)::bigint").replace(":source", source));
+        // A complete second run would change this result, which is error 40001.
+        remote.execute("SELECT v FROM target WHERE id = 3");
+        local.execute("UPDATE staging SET score = 0 WHERE id = 1; UPDATE target SET v = 5 WHERE id = 2");
+        remote.execute("COMMIT");
+        assertThat(result.get().rows()).containsExactlyInAnyOrder("1", "2", "3");
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package io.wharf.cluster.process;
 import static io.wharf.cluster.harness.TestCluster.executeSql;
 import static io.wharf.cluster.harness.TestCluster.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.wharf.cluster.harness.KnownIssue;
@@ -12,14 +13,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,15 +46,79 @@ class SharedDataTest {
 
     @Test
     @KnownIssue(failurePattern = "violates foreign key constraint")
-    void notValidKeyExemptsAnyNumberOfEarlierDeletes() throws SQLException {
+    void notValidKeyExemptsAnEarlierDelete() throws SQLException {
         cluster.executeSql("ingest-0", """
-                CREATE TABLE depots (id int PRIMARY KEY); INSERT INTO depots SELECT generate_series(0, 100001);
-                CREATE TABLE depot_visits AS TABLE depots""");
+                CREATE TABLE docks (id int PRIMARY KEY); INSERT INTO docks VALUES (1), (2); CREATE TABLE dock_visits AS TABLE docks""");
         cluster.executeSql("ingest-0", """
-                BEGIN; DELETE FROM depots WHERE id > 0;
-                ALTER TABLE depot_visits ADD FOREIGN KEY (id) REFERENCES depots INITIALLY DEFERRED NOT VALID;
-                INSERT INTO depot_visits VALUES (0); COMMIT""");
-        assertThat(cluster.queryLong("ingest-0", "SELECT count(*) FROM depots")).isOne();
+                BEGIN; DELETE FROM docks WHERE id = 1;
+                ALTER TABLE dock_visits ADD FOREIGN KEY (id) REFERENCES docks INITIALLY DEFERRED NOT VALID;
+                INSERT INTO dock_visits VALUES (2); COMMIT""");
+        assertThat(cluster.queryLong("ingest-0", "SELECT count(*) FROM docks")).isOne();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "violates foreign key constraint")
+    void notValidKeyExemptsAnEarlierDeleteAfterACatchUp() throws Exception {
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE ports (id int PRIMARY KEY, is_closed boolean); INSERT INTO ports VALUES (1, false), (2, false), (3, true);
+                CREATE TABLE port_visits AS SELECT 1 AS id""");
+        runJobWithCatchUp("""
+                DELETE FROM ports WHERE is_closed;
+                ALTER TABLE port_visits ADD FOREIGN KEY (id) REFERENCES ports INITIALLY DEFERRED NOT VALID;
+                INSERT INTO port_visits VALUES (2)""", "UPDATE ports SET is_closed = true WHERE id <> 2");
+        assertThat(cluster.queryLong("ingest-0", "SELECT min(id) FROM ports")).isEqualTo(2);
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "Expecting code to raise a throwable")
+    void deferredKeyRefusesToDeleteTheUncommittedParentOfAnOldOrphan() throws SQLException {
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE berths (id int PRIMARY KEY); CREATE TABLE berth_visits AS SELECT 1 AS id;
+                ALTER TABLE berth_visits ADD FOREIGN KEY (id) REFERENCES berths INITIALLY DEFERRED NOT VALID""");
+        assertThatThrownBy(() -> cluster.executeSql(
+                        "ingest-0", "BEGIN; INSERT INTO berths VALUES (1); DELETE FROM berths; COMMIT"))
+                .hasMessageContaining("violates foreign key constraint");
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "order of the returned scores")
+    void returningFollowsASortKeyThatACatchUpChanges() throws Exception {
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE new_scores (id int PRIMARY KEY, score int); INSERT INTO new_scores VALUES (1, 10), (2, 20), (3, 30);
+                CREATE TABLE scores (id int PRIMARY KEY, score int); INSERT INTO scores VALUES (3, 0)""");
+        List<String> scores =
+                runJobWithCatchUp("""
+                INSERT INTO scores SELECT * FROM new_scores ORDER BY score
+                ON CONFLICT (id) DO UPDATE SET score = excluded.score RETURNING score""", "UPDATE new_scores SET score = 99 WHERE id = 1; UPDATE scores SET score = 2");
+        assertThat(scores).as("order of the returned scores").containsExactly("20", "30", "99");
+    }
+
+    /** Sends {@code jobSql} as one query string, and commits {@code concurrentSql} before it ends. Returns the first column of its first result. */
+    private static List<String> runJobWithCatchUp(String jobSql, String concurrentSql) throws Exception {
+        Properties properties = new Properties();
+        properties.setProperty("preferQueryMode", "simple");
+        try (Connection job = cluster.openConnection("ingest-0", "wharf", properties);
+                Connection blocker = cluster.openConnection("ingest-0")) {
+            executeSql(blocker, "SELECT pg_advisory_lock(1)");
+            FutureTask<List<String>> task = new FutureTask<>(() -> {
+                try (Statement statement = job.createStatement()) {
+                    List<String> values = new ArrayList<>();
+                    if (statement.execute(jobSql + "; SELECT pg_advisory_lock(1)")) {
+                        ResultSet result = statement.getResultSet();
+                        while (result.next()) {
+                            values.add(result.getString(1));
+                        }
+                    }
+                    return values;
+                }
+            });
+            Thread.startVirtualThread(task);
+            String waiterCountSql = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+            await().atMost(Duration.ofMinutes(2)).until(() -> queryLong(blocker, waiterCountSql) > 0);
+            executeSql(blocker, concurrentSql);
+            executeSql(blocker, "SELECT pg_advisory_unlock(1)");
+            return task.get();
+        }
     }
 
     @Test

@@ -4,13 +4,11 @@ import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.incremental.KeySets;
 import io.wharf.engine.incremental.PlanRunner;
-import io.wharf.engine.incremental.RerunRequiredException;
 import io.wharf.engine.incremental.RestrictedPlan;
 import io.wharf.engine.incremental.RowIndex;
 import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.write.StaleChangeFinder.StaleChanges;
 import io.wharf.executor.local.vector.GroupTable;
-import io.wharf.optimizer.rewrite.SourceOrder;
 import io.wharf.sql.binder.KeyAnalysis;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.KeyPath;
@@ -85,10 +83,6 @@ final class KeyRecomputation {
         try (ChangeApplier applier = applierFactory.apply(kept)) {
             applier.extendInlineLimit();
             RowBatch keys = applyChanges(stale, kept, applier);
-            // A recomputed RETURNING row keeps the index that its key had in the source of the first run.
-            if (applier.getRowCount() > 0 && SourceOrder.needsNumbers(write) && finder.mayReorderKeys()) {
-                throw new RerunRequiredException("returns its rows in the order of a changed source");
-            }
             Workspace after = applier.finishChanges();
             changes.checkUniqueIndexes(after, stale.primaryKeys());
             long discardedCount = (long) stale.insertedAddresses().size()

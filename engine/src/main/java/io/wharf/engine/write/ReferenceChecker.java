@@ -102,9 +102,7 @@ record ReferenceChecker(QueryExecutor executor, StatementScope scope) {
             keptOrphans.checkUncommittedRows(current);
         }
         forEachKeyGroup(
-                consumer -> current.forEachRemovedKeyBatch(
-                        earlier,
-                        keys -> consumer.accept(keptOrphans == null ? keys : keptOrphans.selectCheckedKeys(keys))),
+                consumer -> current.forEachRemovedKeyBatch(earlier, consumer),
                 keys -> checkUnreferenced(reference, keys, after, ForeignKey.Action.NO_ACTION));
     }
 

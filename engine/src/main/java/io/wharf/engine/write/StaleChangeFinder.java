@@ -9,7 +9,6 @@ import io.wharf.engine.incremental.RestrictedPlan;
 import io.wharf.engine.incremental.RowIndex;
 import io.wharf.engine.incremental.RowLookup;
 import io.wharf.engine.incremental.SnapshotChange;
-import io.wharf.optimizer.rewrite.SourceOrder;
 import io.wharf.sql.binder.KeyAnalysis;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Determinism;
@@ -19,7 +18,6 @@ import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
-import io.wharf.sql.plan.SortKey;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowReader;
 import io.wharf.table.TableSnapshot;
@@ -31,7 +29,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,35 +105,6 @@ final class StaleChangeFinder {
                                 selectEarlierKeys(changes, before, changedKeys),
                                 KeySets.removeNulls(sourceKeys))),
                 KeySets.unionKeys(analysis.changes().getKeyTypes(), List.of(joinedKeys, sourceKeys)));
-    }
-
-    /** Returns whether the keys may have another order in the source on the newer snapshot. */
-    boolean mayReorderKeys() {
-        return (analysis != null && analysis.isByPrimaryKey())
-                ? mayReorderKeys(analysis.changes())
-                : change.affectsPlan(plan);
-    }
-
-    /** The order is fixed if {@code path} leads to a sort by its keys, or to an unchanged input that alone defines the order. */
-    private boolean mayReorderKeys(KeyPath path) {
-        if (!change.affectsPlan(path.plan())) {
-            return false;
-        }
-        List<KeyPath> inputs = path.listInputs();
-        return switch (path.plan()) {
-            case Plan.Sort sort -> !startsWithKeys(sort.keys(), path);
-            case Plan.DistinctOn distinct -> !startsWithKeys(distinct.orderBy(), path);
-            case Plan.Join join when !inputs.isEmpty() && SourceOrder.definesOrder(path.getJoinedInput(join)) -> true;
-            default -> inputs.size() != 1 || mayReorderKeys(inputs.getFirst());
-        };
-    }
-
-    private static boolean startsWithKeys(List<SortKey> sortKeys, KeyPath path) {
-        return sortKeys.stream()
-                .limit(path.keys().size())
-                .<Expression>map(key -> new Expression.Column(key.symbol()))
-                .collect(Collectors.toSet())
-                .equals(path.keys().stream().map(KeyPath::removeLosslessCasts).collect(Collectors.toSet()));
     }
 
     private static RowBatch selectEarlierKeys(StatementChanges changes, Workspace before, RowBatch keys) {

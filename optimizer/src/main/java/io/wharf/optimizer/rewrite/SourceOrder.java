@@ -41,12 +41,7 @@ public final class SourceOrder {
     public static boolean needsNumbers(Write write) {
         return !write.returning().isEmpty()
                 && (write.kind() == Write.Kind.INSERT || write.kind() == Write.Kind.MERGE)
-                && definesOrder(write.changes());
-    }
-
-    /** Returns whether a list, a function or an ORDER BY defines the order of the rows of {@code plan}. */
-    public static boolean definesOrder(Plan plan) {
-        return new SourceOrder(plan).isOrdered(plan);
+                && new SourceOrder(write.changes()).isOrdered(write.changes());
     }
 
     /** Returns {@link Write#changes}. If {@link #needsNumbers}, an added last column has the source row's number, or NULL without one. */

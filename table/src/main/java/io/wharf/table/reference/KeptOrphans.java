@@ -17,7 +17,6 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.RowReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -36,10 +35,7 @@ import org.pcollections.PSet;
  * has its hash, and a hash enters the record only in place of that of an old orphan. A change that the record misses thus ends an exemption.
  */
 public final class KeptOrphans {
-    static final KeptOrphans EMPTY = new KeptOrphans(HashTreePSet.empty(), HashTreePBag.empty(), Set.of());
-
-    /** Bounds the heap of {@link #removedParentKeys}. Further keys are not exempt. */
-    private static final int MAX_REMOVED_PARENT_KEY_COUNT = 100_000;
+    static final KeptOrphans EMPTY = new KeptOrphans(HashTreePSet.empty(), HashTreePBag.empty());
 
     /** The orphans that one write has replaced or deleted, all at once. The hashes are those of {@link #hashRow}. */
     public static final class WriteChanges {
@@ -76,12 +72,7 @@ public final class KeptOrphans {
 
     private final PBag<Long> rowHashes;
 
-    /** The keys that the transaction removed from the parent before it added the constraint. Their committed children are old orphans. */
-    private final Set<List<@Nullable String>> removedParentKeys;
-
-    private KeptOrphans(
-            PSet<List<@Nullable String>> keys, PBag<Long> rowHashes, Set<List<@Nullable String>> removedParentKeys) {
-        this.removedParentKeys = removedParentKeys;
+    private KeptOrphans(PSet<List<@Nullable String>> keys, PBag<Long> rowHashes) {
         this.keys = keys;
         this.rowHashes = rowHashes;
     }
@@ -93,31 +84,9 @@ public final class KeptOrphans {
                 && reference.key().deferral() != ForeignKey.Deferral.NOT_DEFERRABLE;
     }
 
-    /** Returns the record of a constraint that was just added, whose parent is {@code committed} without the transaction's changes. */
-    public KeptOrphans withRemovedParentKeys(ReferenceSnapshot committed, ReferenceSnapshot current) {
-        Set<List<@Nullable String>> removedKeys = new HashSet<>();
-        current.forEachRemovedKeyBatch(committed, batch -> {
-            for (int row = 0; row < batch.rowCount() && removedKeys.size() < MAX_REMOVED_PARENT_KEY_COUNT; row++) {
-                removedKeys.add(ReferenceErrors.formatValues(batch, row));
-            }
-        });
-        return new KeptOrphans(keys, rowHashes, removedKeys);
-    }
-
-    /** Returns those of the removed {@code parentKeys} that must have no child. */
-    public RowBatch selectCheckedKeys(RowBatch parentKeys) {
-        if (removedParentKeys.isEmpty()) {
-            return parentKeys;
-        }
-        int[] rows = IntStream.range(0, parentKeys.rowCount())
-                .filter(row -> !removedParentKeys.contains(ReferenceErrors.formatValues(parentKeys, row)))
-                .toArray();
-        return parentKeys.gather(rows, rows.length);
-    }
-
     /** Returns whether {@code other} exempts the same rows. */
     public boolean hasSameRows(KeptOrphans other) {
-        return rowHashes.equals(other.rowHashes) && removedParentKeys.equals(other.removedParentKeys);
+        return rowHashes.equals(other.rowHashes);
     }
 
     /** Throws 23503 if an uncommitted row of the child in {@code current} has no parent, and is no kept orphan. */
@@ -191,8 +160,7 @@ public final class KeptOrphans {
         writes.forEach(write -> write.transferExemptions(exemptHashes));
         Multiset<Long> addedHashes =
                 HashMultiset.create(hashRows(added, current, newKeys).values());
-        return new KeptOrphans(
-                newKeys, untouchedHashes.plusAll(Multisets.intersection(exemptHashes, addedHashes)), removedParentKeys);
+        return new KeptOrphans(newKeys, untouchedHashes.plusAll(Multisets.intersection(exemptHashes, addedHashes)));
     }
 
     /** Returns the record after DDL that has changed the identifying columns, and has removed no row. */
@@ -206,7 +174,7 @@ public final class KeptOrphans {
         }
         Multiset<Long> exemptHashes = HashMultiset.create(rowHashes);
         changes.transferExemptions(exemptHashes);
-        return new KeptOrphans(keys, HashTreePBag.from(exemptHashes), removedParentKeys);
+        return new KeptOrphans(keys, HashTreePBag.from(exemptHashes));
     }
 
     /** The versions of a rewritten row cannot be paired, so the rows with a key stay exempt only if all of them were. */
@@ -229,7 +197,7 @@ public final class KeptOrphans {
                 exemptHashes = exemptHashes.plusAll(newHashes.get(key));
             }
         }
-        return new KeptOrphans(newKeys, exemptHashes, removedParentKeys);
+        return new KeptOrphans(newKeys, exemptHashes);
     }
 
     /** The rows that precede a constraint are exempt from it. */
@@ -240,8 +208,7 @@ public final class KeptOrphans {
                 ? EMPTY
                 : new KeptOrphans(
                         HashTreePSet.from(keys),
-                        HashTreePBag.from(hashRows(rows, current, keys).values()),
-                        Set.of());
+                        HashTreePBag.from(hashRows(rows, current, keys).values()));
     }
 
     private static RowSelection selectUncommittedRows(ReferenceSnapshot snapshot) {

@@ -7,7 +7,6 @@ import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.ForeignKey;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
@@ -503,13 +502,12 @@ public final class Workspace {
             long childId = reference.child().id();
             if (KeptOrphans.appliesTo(reference) && changesTable(childId)) {
                 ReferenceSnapshot current = ReferenceSnapshot.createSnapshot(view, reference);
-                ReferenceSnapshot earlier = current.findEarlierSnapshot(before.view);
                 KeptOrphans orphans = before.getKeptOrphans(reference)
-                        .applyStep(earlier, current, writes.apply(reference), rewritesTable);
-                if (earlier != null && earlier.findState() == ForeignKey.State.NOT_ENFORCED) {
-                    ReferenceSnapshot committed = current.findEarlierSnapshot(base);
-                    orphans = committed == null ? orphans : orphans.withRemovedParentKeys(committed, current);
-                }
+                        .applyStep(
+                                current.findEarlierSnapshot(before.view),
+                                current,
+                                writes.apply(reference),
+                                rewritesTable);
                 result = result.withKeptOrphans(reference, orphans);
             }
         }
