@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of a subscription's publications during a backlog. {@link Postgres17SubscriptionTest} repeats them on that release. */
 class PublicationSwitchTest extends SubscriptionTestBase {
+    static final String ERROR_QUERY = "SELECT last_error FROM pg_stat_subscription";
     private static final int RANDOM_SWITCH_COUNT = 5;
     private static final String PARTITIONED_TABLE_SQL = """
             CREATE TABLE events (id int PRIMARY KEY, version int) PARTITION BY RANGE (id);
@@ -322,6 +323,75 @@ class PublicationSwitchTest extends SubscriptionTestBase {
         assertThat(readRows(target, query)).as("%s", steps).isEqualTo(readRows(source, query));
     }
 
+    /** Before PostgreSQL 18, no stream may be able to send a transaction with several changes. */
+    @ParameterizedTest
+    @MethodSource("listOpenTransactionSeeds")
+    void appliesAllRowsOrStopsAtARandomSplitOrMerge(long seed) throws SQLException {
+        SplittableRandom random = new SplittableRandom(seed);
+        executeOnSource("CREATE TABLE unpublished (id int); CREATE PUBLICATION retained");
+        executeOnSource("ALTER PUBLICATION changes ADD TABLE items");
+        alterSubscription("ADD PUBLICATION retained WITH (copy_data = false)");
+        alterSubscription("ENABLE");
+        awaitMarker();
+        alterSubscription("DISABLE");
+        awaitInactiveSlot();
+        List<String> names = new ArrayList<>(List.of("retained"));
+        List<String> statements = new ArrayList<>();
+        for (String tables : List.of("orders", "items, markers")) {
+            if (random.nextBoolean()) {
+                statements.add("ALTER PUBLICATION retained ADD TABLE " + tables);
+            } else {
+                names.add("successor_" + names.size());
+                statements.add("CREATE PUBLICATION %s FOR TABLE %s".formatted(names.getLast(), tables));
+            }
+        }
+        statements.add("DROP PUBLICATION changes");
+        statements.add("INSERT INTO markers VALUES (-1)");
+        List<String> tableNames = List.of("orders", "items", "unpublished");
+        List<String> steps = new ArrayList<>();
+        try (Connection first = postgres.connect(databaseName);
+                Connection second = postgres.connect(databaseName)) {
+            List<Connection> writers = List.of(first, second);
+            for (String statement : statements) {
+                for (int remainingCount = random.nextInt(4); remainingCount > 0; remainingCount--) {
+                    int index = random.nextInt(writers.size());
+                    String sql = "INSERT INTO %s VALUES (%d)"
+                            .formatted(tableNames.get(random.nextInt(tableNames.size())), ++lastRowId);
+                    boolean commits = random.nextInt(4) == 0;
+                    writers.get(index).setAutoCommit(false);
+                    TestCluster.executeSql(writers.get(index), sql);
+                    writers.get(index).setAutoCommit(commits);
+                    steps.add("writer %d: %s%s".formatted(index, sql, commits ? "; COMMIT" : ""));
+                }
+                executeOnSource(statement);
+                steps.add(statement);
+            }
+            first.setAutoCommit(true);
+            second.setAutoCommit(true);
+        }
+        steps.add("SET PUBLICATION %s WITH (refresh = %s)".formatted(String.join(", ", names), random.nextBoolean()));
+        alterSubscription(steps.getLast());
+        alterSubscription("ENABLE");
+
+        if (awaitMarkerOrStop()) {
+            String query = "TABLE orders UNION ALL TABLE items UNION ALL TABLE markers";
+            assertThat(readRows(target, query)).as("%s", steps).isEqualTo(readRows(source, query));
+        } else {
+            assertThat(source.getMetaData().getDatabaseMajorVersion())
+                    .as("%s", steps)
+                    .isLessThan(18);
+        }
+    }
+
+    /** Returns whether a new row of {@code markers} has arrived, or false if the publisher cannot send an earlier transaction. */
+    boolean awaitMarkerOrStop() throws SQLException {
+        executeOnSource("INSERT INTO markers VALUES (0)");
+        await().atMost(TIMEOUT)
+                .until(() -> readRows(target, ERROR_QUERY).toString().contains("cannot send a transaction")
+                        || readRows(target, "TABLE markers").contains("0"));
+        return readRows(target, "TABLE markers").contains("0");
+    }
+
     private void runRandomWrites(SplittableRandom random, List<Connection> writers, List<String> steps)
             throws SQLException {
         for (int remainingCount = 1 + random.nextInt(4); remainingCount > 0; remainingCount--) {
@@ -397,6 +467,29 @@ class PublicationSwitchTest extends SubscriptionTestBase {
         executeOnSource("ALTER PUBLICATION second ADD TABLE orders");
         alterSubscription("DROP PUBLICATION changes");
         insertOrders(3, 4);
+        alterSubscription("ENABLE");
+
+        assertAllRowsApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheBacklogOfATableThatMovesToARetainedPublicationWithoutARefresh(boolean dropsPrevious)
+            throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers");
+        alterSubscription("ADD PUBLICATION second");
+        alterSubscription("ENABLE");
+        awaitMarker();
+        alterSubscription("DISABLE");
+        awaitInactiveSlot();
+        insertOrders(1, 1);
+        executeOnSource("ALTER PUBLICATION second ADD TABLE orders");
+        insertOrders(2, 2);
+        if (dropsPrevious) {
+            executeOnSource("DROP PUBLICATION changes");
+        }
+        insertOrders(3, 3);
+        alterSubscription("DROP PUBLICATION changes WITH (refresh = false)");
         alterSubscription("ENABLE");
 
         assertAllRowsApplied();

@@ -120,8 +120,9 @@ final class SubscriptionCommands {
         } else {
             Subscription altered = alterDefinition(entry);
             List<String> oldNames = entry.definition().publicationNames();
+            boolean hasSameNames = Set.copyOf(oldNames).equals(Set.copyOf(altered.publicationNames()));
             if (!refreshesTables()) {
-                Subscription switched = oldNames.containsAll(altered.publicationNames())
+                Subscription switched = hasSameNames
                         ? altered
                         : altered.withAddedSwitch(new PublicationSwitch(PublicationSwitch.UNKNOWN_POSITION, oldNames));
                 commitChange(() -> store.replaceDefinition(entry, switched));
@@ -130,8 +131,8 @@ final class SubscriptionCommands {
             try (Publisher publisher = connectPublisher(altered)) {
                 List<Publisher.PublishedTable> tables = callCancellably(publisher, publisher::listTables);
                 Subscription refreshed = refreshTables(altered, tables);
-                boolean needsSwitch = !Set.copyOf(oldNames).equals(Set.copyOf(altered.publicationNames()))
-                        || !refreshed.listPublishedTables().equals(refreshed.tables());
+                boolean needsSwitch =
+                        !hasSameNames || !refreshed.listPublishedTables().equals(refreshed.tables());
                 // A snapshot waits for the open transactions, so none that commits after its position has changes from
                 // before this statement.
                 Subscription switched = needsSwitch

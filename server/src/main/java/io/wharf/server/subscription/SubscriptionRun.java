@@ -282,12 +282,15 @@ final class SubscriptionRun implements AutoCloseable {
         PublicationSwitch firstSwitch = switches.getFirst();
         List<String> previousNames = firstSwitch.previousNames();
         boolean isPositionUnknown = firstSwitch.position() == PublicationSwitch.UNKNOWN_POSITION;
-        if (!isPositionUnknown && !publisher.hasAbsentPublication(previousNames)) {
+        boolean hasAbsentPrevious = publisher.hasAbsentPublication(previousNames);
+        if (!isPositionUnknown && !hasAbsentPrevious) {
             return previousNames;
         }
         List<String> nextNames = selectPublications(definition.withoutFirstSwitch());
         List<String> addedNames = firstSwitch.listAddedNames(nextNames);
-        return isPositionUnknown && !publisher.hasRecentPublication(addedNames)
+        // A retained publication may also have taken over the tables of a removed one.
+        List<String> successorNames = nextNames.containsAll(previousNames) ? addedNames : nextNames;
+        return !hasAbsentPrevious && !publisher.hasRecentPublication(successorNames)
                 ? nextNames
                 : Stream.concat(previousNames.stream(), addedNames.stream()).toList();
     }
