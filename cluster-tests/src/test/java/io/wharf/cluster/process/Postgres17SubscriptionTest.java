@@ -156,6 +156,41 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
         assertThat(readRows(target, "TABLE orders")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"orders", "markers", "unpublished"})
+    void stopsAtATransactionThatIsOlderThanOneOfTwoSuccessors(String firstTableName) throws SQLException {
+        splitPublicationDuringTransaction(firstTableName, "orders");
+
+        awaitMarkerOrStop();
+        assertThat(readRows(target, ERROR_QUERY).toString()).contains("cannot send a transaction", "\"orders\"");
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
+        TestCluster.executeSql(target, "DROP TABLE orders; CREATE TABLE orders (id int)");
+        alterSubscription("REFRESH PUBLICATION");
+        assertAllRowsApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"markers", "unpublished"})
+    void appliesATransactionThatWritesNoTableOfTheYoungerSuccessor(String tableName) throws SQLException {
+        splitPublicationDuringTransaction(tableName, tableName);
+
+        assertAllRowsApplied();
+        awaitSameRows("TABLE markers");
+    }
+
+    private void splitPublicationDuringTransaction(String firstTableName, String lastTableName) throws SQLException {
+        executeOnSource("CREATE TABLE unpublished (id int); CREATE PUBLICATION second FOR TABLE markers");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO %s VALUES (-1)".formatted(firstTableName));
+            executeOnSource("CREATE PUBLICATION third FOR TABLE orders");
+            executeOnSource("DROP PUBLICATION changes");
+            TestCluster.executeSql(older, "INSERT INTO %s VALUES (-2); COMMIT".formatted(lastTableName));
+        }
+        insertOrders(3, 3);
+        alterSubscription("SET PUBLICATION second, third");
+        alterSubscription("ENABLE");
+    }
+
     @Test
     void appliesAnOpenTransactionWhoseSuccessorGotANarrowerFilterBeforeIt() throws SQLException {
         dropPublicationsAfterSuccessorGetsFilter("changes");

@@ -23,10 +23,7 @@ record CommitInspector(Publisher publisher) {
     /** Returns whether the log has the last transaction of {@code history}, with the same commit time. */
     boolean hasLastCommit(StreamHistory history) throws SQLException {
         String slotName = copySlot("verify the last applied transaction");
-        publisher.runSql(
-                "SELECT FROM pg_replication_slot_advance(?, ?)",
-                slotName,
-                Publisher.formatPosition(history.checkPosition()));
+        advanceSlot(slotName, history.checkPosition());
         List<List<String>> rows = publisher.runSql(
                 """
                 SELECT 1 FROM pg_logical_slot_peek_binary_changes(?, ?, 1, 'include-timestamp', 'on')
@@ -71,6 +68,36 @@ record CommitInspector(Publisher publisher) {
                         Publisher.parsePosition(row.get(1)),
                         row.getLast().equals("t")))
                 .toList();
+    }
+
+    /**
+     * Returns those of {@code tableOids} that the transactions between {@code startPosition} and {@code endPosition} have changed at or after
+     * {@code changePosition}, also through a partition. The plugin identifies a table by its name at the change.
+     */
+    List<Integer> listChangedOids(List<Integer> tableOids, long startPosition, long endPosition, long changePosition)
+            throws SQLException {
+        String slotName = copySlot("find the tables of a transaction that is older than the change of publications");
+        advanceSlot(slotName, startPosition);
+        List<List<String>> rows = publisher.runSql(
+                """
+                WITH headers (header) AS MATERIALIZED (
+                    SELECT DISTINCT convert_from(substr(data, 1, position(': ' IN data)), getdatabaseencoding())
+                    FROM pg_logical_slot_peek_binary_changes(?, ?, NULL) WHERE lsn >= ?::pg_lsn AND substr(data, 1, 6) = 'table ')
+                SELECT DISTINCT id FROM unnest(?::oid[]) id, LATERAL (SELECT id UNION SELECT relid::oid FROM pg_partition_tree(id)) tree (member_id)
+                JOIN pg_class c ON c.oid = member_id JOIN pg_namespace n ON n.oid = relnamespace, format(' %I.%I', nspname, relname) table_name, headers
+                WHERE strpos(header, table_name || ':') > 0 OR strpos(header, table_name || ',') > 0""",
+                slotName,
+                Publisher.formatPosition(endPosition),
+                Publisher.formatPosition(changePosition),
+                tableOids.stream().map(Integer::toUnsignedString).collect(Collectors.joining(",", "{", "}")));
+        publisher.runSql("SELECT pg_drop_replication_slot(?)", slotName);
+        return rows.stream()
+                .map(row -> Integer.parseUnsignedInt(row.getFirst()))
+                .toList();
+    }
+
+    private void advanceSlot(String slotName, long position) throws SQLException {
+        publisher.runSql("SELECT FROM pg_replication_slot_advance(?, ?)", slotName, Publisher.formatPosition(position));
     }
 
     private String copySlot(String purpose) throws SQLException {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,10 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
         return positions;
     }
 
-    /** Throws if one of {@code names} fails within the first transaction, after it has sent changes that {@code streamNames} lack. */
+    /**
+     * Throws if a dropped one of {@code names} fails within the first transaction, and {@code streamNames} lack changes that it has sent,
+     * or later changes that another of {@code names} would send.
+     */
     private void requireAllChanges(List<String> streamNames, List<String> names, long position)
             throws SQLException, InterruptedException {
         for (String name : names) {
@@ -131,25 +135,63 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
                 continue;
             }
             Result dropped = runProbe(List.of(name), position, 1);
-            if (!dropped.isInTransaction()) {
-                continue;
+            if (dropped.isInTransaction()) {
+                requireEarlierChanges(streamNames, name, dropped, position);
             }
-            Multiset<Integer> streamOids = streamNames.isEmpty()
-                    ? ImmutableMultiset.of()
-                    : runProbe(streamNames, position, 1, dropped.failurePosition())
-                            .changedOids();
-            for (Subscription.Table table : entry.definition().tables()) {
-                if (dropped.changedOids().count(table.publisherOid()) > streamOids.count(table.publisherOid())
-                        && table.copyPosition() != Subscription.UNCOPIED
-                        && table.copyPosition() < endPosition) {
-                    throw new WharfException(
-                                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                    "the publisher cannot send a transaction that has changes of table %s that only publication \"%s\" had, and changes from after the drop of that publication"
-                                            .formatted(table.name().formatSql(), name))
-                            .withHint("Copy the table again, or create the subscription again on empty tables.");
-                }
+            // The catalog does not have the tables of an absent publication, which may have replaced this one.
+            if (dropped.hasFailed()
+                    && dropped.failurePosition() < endPosition
+                    && !publisher.hasAbsentPublication(streamNames)) {
+                requireLaterChanges(streamNames, names, name, dropped.failurePosition(), position);
             }
         }
+    }
+
+    private void requireEarlierChanges(List<String> streamNames, String droppedName, Result dropped, long position)
+            throws SQLException, InterruptedException {
+        Multiset<Integer> streamOids = streamNames.isEmpty()
+                ? ImmutableMultiset.of()
+                : runProbe(streamNames, position, 1, dropped.failurePosition()).changedOids();
+        rejectTables(
+                oid -> dropped.changedOids().count(oid) > streamOids.count(oid),
+                "that only publication \"%s\" had, and changes from after the drop of that publication"
+                        .formatted(droppedName));
+    }
+
+    /** No stream shows the changes from {@code dropPosition} on if their publication is younger than the transaction's first change. */
+    private void requireLaterChanges(
+            List<String> streamNames, List<String> names, String droppedName, long dropPosition, long position)
+            throws SQLException {
+        List<Integer> omittedOids = listCopiedTables().stream()
+                .map(Subscription.Table::publisherOid)
+                .filter(publisher.listExclusiveTableOids(names, streamNames)::contains)
+                .toList();
+        if (!omittedOids.isEmpty()) {
+            rejectTables(
+                    new CommitInspector(publisher).listChangedOids(omittedOids, position, endPosition, dropPosition)
+                            ::contains,
+                    "from after the drop of publication \"%s\", and changes from before the creation of the table's new publication"
+                            .formatted(droppedName));
+        }
+    }
+
+    private void rejectTables(IntPredicate lacksChanges, String changeDescription) {
+        for (Subscription.Table table : listCopiedTables()) {
+            if (lacksChanges.test(table.publisherOid())) {
+                throw new WharfException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "the publisher cannot send a transaction that has changes of table %s %s"
+                                        .formatted(table.name().formatSql(), changeDescription))
+                        .withHint("Copy the table again, or create the subscription again on empty tables.");
+            }
+        }
+    }
+
+    /** Returns the tables whose copy precedes {@link #endPosition}. */
+    private List<Subscription.Table> listCopiedTables() {
+        return entry.definition().tables().stream()
+                .filter(table -> table.copyPosition() != Subscription.UNCOPIED && table.copyPosition() < endPosition)
+                .toList();
     }
 
     private PublicationProbe withEndPosition(long position) {

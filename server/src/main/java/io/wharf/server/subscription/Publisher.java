@@ -10,6 +10,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -178,6 +179,26 @@ final class Publisher implements AutoCloseable {
                     .forEach(row -> transactionIds.add(row.getFirst()));
         }
         return transactionIds;
+    }
+
+    /** Returns the OIDs of the tables of {@code names} that no publication of {@code otherNames} has without a row filter or with the same one. */
+    Set<Integer> listExclusiveTableOids(List<String> names, List<String> otherNames) throws SQLException {
+        Set<List<String>> otherTables = listRowFilters(otherNames);
+        return listRowFilters(names).stream()
+                .filter(table -> !otherTables.contains(table) && !otherTables.contains(List.of(table.getFirst(), "")))
+                .map(table -> Integer.parseUnsignedInt(table.getFirst()))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the OID and the row filter, or an empty string, for each table of each publication. */
+    private Set<List<String>> listRowFilters(List<String> publicationNames) throws SQLException {
+        Set<List<String>> rows = new HashSet<>();
+        for (String name : publicationNames) {
+            rows.addAll(runSql("""
+                    SELECT pg_class.oid, coalesce(rowfilter, '') FROM pg_publication_tables JOIN pg_namespace n ON nspname = schemaname
+                    JOIN pg_class ON relnamespace = n.oid AND relname = tablename WHERE pubname = ?""", name));
+        }
+        return rows;
     }
 
     /** Returns whether a stream skips a publication that does not exist at a change's position, instead of failing. */
