@@ -500,6 +500,20 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         assertThat(readRows(target, "SELECT length(note) FROM orders")).containsExactly("9000", "9000");
     }
 
+    @Test
+    @KnownIssue(failurePattern = "no longer has that value")
+    void readsAnAlteredLargeColumnAfterAnEarlierColumnIsRenamed() throws Exception {
+        subscribeToFilteredOrders();
+        executeOnBoth("ALTER TABLE orders ADD size int, ADD body text");
+        executeOnSource(
+                "ALTER TABLE orders ALTER body SET STORAGE EXTERNAL; UPDATE orders SET body = repeat('z', 9000)");
+        executeOnSource("UPDATE orders SET tenant = 2");
+        executeOnSource("ALTER TABLE orders RENAME size TO width; ALTER TABLE orders ADD status text");
+        alterSubscription("ENABLE");
+
+        awaitRowsWithoutError("SELECT id, md5(body) FROM orders");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"UPDATE orders SET size = 1", "UPDATE orders SET note = 'short'"})
     void stopsIfALocalRowHasTheKeyOfARowThatEntersTheRowFilter(String laterSql) throws Exception {
