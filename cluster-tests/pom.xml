@@ -56,7 +56,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${wharf.clusterForkCount}</forkCount>
-          <!-- The differential tests take longest, so they come first. -->
+          <!-- The compatibility and differential tests take longest, so they come first. -->
           <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>

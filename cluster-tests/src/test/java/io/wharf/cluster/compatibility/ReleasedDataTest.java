@@ -1,4 +1,4 @@
-package io.wharf.cluster.process;
+package io.wharf.cluster.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
