@@ -9,7 +9,7 @@ A column with `enum_last` kept its result after `ADD VALUE`. A new overload, or 
 
 **Fix.** All DDL on functions and types passes `VirtualColumns.completeCommand`, and `DROP OWNED` passes `checkChanges`. They bind each virtual column before and after the statement.
 A column has changed if only one of the two binds, or if the expressions differ along with their functions, named types or results of enum functions. `RESTORE TABLE` and `CLONE` use the same comparison.
-A replacement or `ADD VALUE` then rewrites the table. Other DDL is refused. The drop of a function conflicts with a new caller, [as its replacement does](virtual-column-added-during-replacement.md).
+A replacement or `ADD VALUE` then rewrites the table. Other DDL is refused, [for some tables](virtual-column-blocks-other-roles.md). The drop of a function conflicts with a new caller, [as its replacement does](virtual-column-added-during-replacement.md).
 
 **Rejected.** Accepting the `DROP`, and rewriting at the `CREATE`: that rewrite is refused for several tables, which would then accept no write. It would also evaluate one role's checks with the privileges of any role that creates a function.
 Refusing `enum_last` with 42P17, as PostgreSQL does, would leave existing columns stale, and make their dumps fail.

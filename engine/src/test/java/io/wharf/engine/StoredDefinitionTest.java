@@ -59,7 +59,7 @@ class StoredDefinitionTest extends EngineTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             DROP FUNCTION helpers.add_fee | 0A000
-            DROP FUNCTION helpers.add_fee, public.add_fee CASCADE | 2BP01
+            DROP FUNCTION helpers.add_fee, public.add_fee | 2BP01
             ALTER FUNCTION helpers.add_fee RENAME TO add_old_fee | 0A000
             ALTER FUNCTION helpers.add_fee SET SCHEMA archive | 0A000
             CREATE FUNCTION helpers.add_fee(a int) RETURNS int IMMUTABLE RETURN a + 5 | 0A000
@@ -67,7 +67,6 @@ class StoredDefinitionTest extends EngineTestBase {
             CREATE DOMAIN preferred.amount AS numeric(5, 2) | 0A000
             DROP DOMAIN helpers.amount | 2BP01
             ALTER DOMAIN helpers.amount RENAME TO old_amount | 2BP01
-            DROP SCHEMA helpers CASCADE | 2BP01
             """)
     void ddlCannotRedirectTheNamesOfAVirtualColumn(String ddl, String sqlState) {
         createIndirectCallers();
@@ -76,6 +75,67 @@ class StoredDefinitionTest extends EngineTestBase {
         assertThat(local.query("SELECT price, compute_price(id) FROM items")).containsExactly("0.7|0.7");
         local.execute("ALTER TABLE items ALTER price SET EXPRESSION AS (0)");
         local.execute(ddl);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP SCHEMA helpers CASCADE | 42704
+            DROP FUNCTION helpers.add_fee, public.add_fee CASCADE | 42883
+            """)
+    void cascadeDropsTheHelperOfAVirtualColumn(String ddl, String sqlState) {
+        createIndirectCallers();
+        local.execute(ddl);
+        assertThat(local.query("TABLE items")).containsExactly("1|0.7");
+        local.expectError("INSERT INTO items VALUES (1)", sqlState);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"TABLE, true", "TEMP TABLE, true", "TEMP TABLE, false"})
+    void virtualColumnOfAnotherRoleOrSessionBlocksNoDdl(String tableKind, boolean hasOtherOwner) {
+        String roleName = "tenant_" + databaseName;
+        local.execute("CREATE ROLE " + roleName);
+        local.execute("GRANT CREATE ON SCHEMA public TO " + roleName);
+        local.execute("""
+                CREATE TYPE stage AS ENUM ('new'); CREATE SCHEMA preferred;
+                CREATE FUNCTION add_fee(a int) RETURNS int IMMUTABLE RETURN a + 1""");
+        TestSession tenant = openSession(0);
+        tenant.execute("SET ROLE " + (hasOtherOwner ? roleName : "NONE"));
+        tenant.execute("""
+                CREATE FUNCTION compute_price(a int) RETURNS int LANGUAGE sql IMMUTABLE
+                    SET search_path = preferred, public AS 'SELECT add_fee(a)';
+                CREATE %s items (id int, step stage, price int GENERATED ALWAYS AS (compute_price(id)) VIRTUAL,
+                    finished boolean GENERATED ALWAYS AS (step = enum_last(step)) VIRTUAL)""".formatted(tableKind));
+        local.execute("ALTER TYPE stage ADD VALUE 'done'");
+        local.execute("CREATE FUNCTION preferred.add_fee(a int) RETURNS int IMMUTABLE RETURN a + 5");
+        local.execute("ALTER FUNCTION preferred.add_fee RENAME TO add_old_fee");
+        local.expectError("CREATE OR REPLACE FUNCTION add_fee(a int) RETURNS int IMMUTABLE RETURN a + 2", "0A000");
+        local.execute("DROP FUNCTION add_fee");
+        tenant.expectError("INSERT INTO items VALUES (1)", "42883");
+    }
+
+    @Test
+    void temporaryVirtualColumnIsCheckedInItsSession() {
+        createIndirectCallers();
+        local.execute(
+                "DROP TABLE items; CREATE TEMP TABLE drafts (id int, price numeric GENERATED ALWAYS AS (compute_price(id)))");
+        local.expectError("DROP FUNCTION helpers.add_fee", "0A000");
+    }
+
+    @Test
+    void domainCheckIsNoInputOfAVirtualColumn() {
+        String functionSql = "CREATE OR REPLACE FUNCTION is_valid(a int) RETURNS boolean IMMUTABLE RETURN ";
+        local.execute(functionSql + "a > 0");
+        local.execute("""
+                CREATE DOMAIN quantity AS int CHECK (is_valid(VALUE));
+                CREATE TABLE items (id int, amount int GENERATED ALWAYS AS (id::quantity) VIRTUAL);
+                INSERT INTO items VALUES (1); CREATE TABLE copies CLONE items""");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute(functionSql + "a > 1");
+        local.expectError("INSERT INTO items VALUES (1)", "23514");
+        local.execute("ALTER DOMAIN quantity DROP CONSTRAINT quantity_check");
+        local.execute("RESTORE TABLE items TO VERSION AS OF " + version);
+        local.execute("CREATE TABLE old_items CLONE items FOR VERSION AS OF " + version);
+        assertThat(local.query("TABLE items UNION ALL TABLE old_items")).containsExactly("1|1", "1|1");
     }
 
     @Test

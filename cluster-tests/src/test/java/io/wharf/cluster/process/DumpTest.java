@@ -350,6 +350,24 @@ class DumpTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "function .*get_rate.* does not exist")
+    void generatedColumnIsRestoredAfterTheHelperOfItsFunction() {
+        assertRestoredAnswer("""
+                CREATE FUNCTION get_rate(a int) RETURNS int IMMUTABLE RETURN 2;
+                CREATE FUNCTION compute_price(a int) RETURNS int IMMUTABLE LANGUAGE sql SET search_path = public AS 'SELECT get_rate(a)';
+                CREATE TABLE items (id int, price int GENERATED ALWAYS AS (compute_price(id)) STORED); INSERT INTO items VALUES (1);
+                CREATE FUNCTION count_items() RETURNS bigint RETURN (SELECT count(*) FROM items)""", "TABLE items", "1|2");
+    }
+
+    @Test
+    void parameterDefaultIsRestoredAfterItsTable() {
+        assertRestoredAnswer(
+                "CREATE TABLE items (id int); CREATE FUNCTION get_oid(target oid DEFAULT 'items'::regclass) RETURNS oid RETURN target",
+                "SELECT get_oid() = 'items'::regclass",
+                "t");
+    }
+
+    @Test
     void viewDistinguishesTablesOfOneNameAfterAMove() {
         assertRestoredAnswer("""
                 CREATE SCHEMA moved; CREATE SCHEMA sibling;

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -294,6 +295,34 @@ class QueryKnownIssuesTest {
         assertThat(queryValue("SELECT fare - compute_fare(distance) FROM trips"))
                 .as("virtual value minus its expression")
                 .isEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            other_owner | enum_last(NULL::level)::text | CREATE ROLE reading_owner; ALTER TABLE readings OWNER TO reading_owner | ALTER TYPE level ADD VALUE 'top'
+            label_order | (label::level >= 'high')::text | ALTER TYPE level RENAME VALUE 'low' TO 'lowest' | ALTER TYPE level ADD VALUE 'low'
+            swapped_table | 'sensors'::regclass::oid::text | ALTER TABLE sensors RENAME TO old_sensors | CREATE TABLE sensors (id int)
+            """)
+    @KnownIssue(failurePattern = "virtual value equals its expression")
+    void virtualColumnFollowsDdlOnTheNamesOfItsBody(
+            String schemaName, String bodySql, String firstDdl, String secondDdl) throws SQLException {
+        try (Connection connection = cluster.openConnection("ingest-0");
+                Statement statement = connection.createStatement()) {
+            statement.execute("""
+                    CREATE SCHEMA %1$s; SET search_path = %1$s; CREATE TYPE level AS ENUM ('low', 'high'); CREATE TABLE sensors (id int);
+                    CREATE FUNCTION describe_label(label text) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT %2$s$$;
+                    CREATE TABLE readings (label text, description text GENERATED ALWAYS AS (describe_label(label)) VIRTUAL);
+                    INSERT INTO readings VALUES ('low')""".formatted(schemaName, bodySql));
+            for (String ddl : (firstDdl + ";" + secondDdl).split(";", -1)) {
+                statement.execute(ddl);
+            }
+            try (ResultSet rows = statement.executeQuery("SELECT description = describe_label(label) FROM readings")) {
+                assertThat(rows.next()).isTrue();
+                assertThat(rows.getBoolean(1))
+                        .as("virtual value equals its expression")
+                        .isTrue();
+            }
+        }
     }
 
     @Test

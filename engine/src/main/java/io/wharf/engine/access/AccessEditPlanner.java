@@ -110,6 +110,9 @@ final class AccessEditPlanner {
                     key, catalog.getAccessLists().get(key), removed ? null : list));
         });
         changes.addAll(drops);
+        if (command instanceof AccessEdit.DropOwned edit && !edit.cascade()) {
+            Binder.checkVirtualColumns(drops, environment);
+        }
         Command.ChangeSchema ddl = new Command.ChangeSchema(command.getCommandTag(), changes, notices);
         return command instanceof AccessEdit.DropOwned edit
                 ? Binder.dropDependentLiterals(ddl, edit.cascade(), environment)
@@ -299,7 +302,6 @@ final class AccessEditPlanner {
         }
         relationIds.forEach(id -> drops.add(new SchemaChange.DropRelation(id)));
         schemaNames.forEach(name -> drops.add(new SchemaChange.DropSchema(name)));
-        Binder.checkVirtualColumns(drops, catalog);
     }
 
     private List<String> listOwnedSchemas(Set<String> roleIds) {

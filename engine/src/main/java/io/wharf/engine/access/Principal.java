@@ -123,7 +123,12 @@ public final class Principal {
 
     /** As {@link #actsAs}, for a role that may have been dropped, and whose name another role may have taken. */
     public boolean actsAsRoleId(String roleId) {
-        return superuser || granteeIds.contains(roleId);
+        return superuser || inheritsRoleId(roleId);
+    }
+
+    /** Returns whether {@code roleId} is this role or one whose privileges it inherits by membership. */
+    boolean inheritsRoleId(String roleId) {
+        return granteeIds.contains(roleId);
     }
 
     /** Returns whether this role has no attribute or membership that gives it more grants than {@code earlier} had. */

@@ -35,6 +35,11 @@ public record StatementRoles(Principal user, boolean allowsFiltering) implements
     }
 
     @Override
+    public boolean inheritsOwner(@Nullable String ownerId) {
+        return ownerId == null ? user.isSuperuser() : user.inheritsRoleId(ownerId);
+    }
+
+    @Override
     public boolean isSuperuser(String roleId) {
         return user.findOtherPrincipal(roleId).filter(Principal::isSuperuser).isPresent();
     }

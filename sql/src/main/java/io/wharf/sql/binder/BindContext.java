@@ -63,6 +63,7 @@ final class BindContext {
     private final List<List<String>> labelResults = new ArrayList<>(0);
     private int groupingSetDepth;
     private boolean trustsDeclaredVolatility;
+    private boolean omitsDomainChecks;
     private @Nullable Map<Integer, String> qualifiedParameters;
     private final IdentityHashMap<Expression, SqlType> constantTypes = new IdentityHashMap<>();
     private final Set<Symbol> columnSymbols = new HashSet<>();
@@ -487,6 +488,15 @@ final class BindContext {
     /** Makes later expressions use the functions and enum labels of {@code catalog}, instead of those of the environment. */
     void setObjectCatalog(SchemaCatalog catalog) {
         objectCatalog = catalog;
+    }
+
+    /** Makes later expressions omit the CHECK constraints of domains. Such an expression serves only for comparison, and must not run. */
+    void omitDomainChecks() {
+        omitsDomainChecks = true;
+    }
+
+    boolean omitsDomainChecks() {
+        return omitsDomainChecks;
     }
 
     SchemaCatalog getObjectCatalog() {

@@ -2,7 +2,6 @@ package io.wharf.sql.binder;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
-import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -16,7 +15,6 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.parser.ParsedStatement;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.plan.Expression;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -90,10 +88,9 @@ public final class Binder {
         return context.getScannedTableIds();
     }
 
-    /** Throws if {@code changes}, which no bound statement contains, would change the values of a virtual column in {@code catalog}. */
-    public static void checkVirtualColumns(List<SchemaChange> changes, SchemaCatalog catalog) {
-        new VirtualColumns(createContext(new BindEnvironment(catalog, "", List.of(), ZoneOffset.UTC)))
-                .checkChanges(changes);
+    /** Throws if {@code changes}, which no bound statement contains, would change the values of a virtual column in {@code environment}. */
+    public static void checkVirtualColumns(List<SchemaChange> changes, BindEnvironment environment) {
+        new VirtualColumns(createContext(environment)).checkChanges(changes);
     }
 
     /** Returns {@code ddl}, which no bound statement contains, with the removal of the defaults and checks that name its dropped relations. They are 2BP01 unless {@code cascade}. */
@@ -176,14 +173,24 @@ public final class Binder {
             return command;
         }
         if (!(syntax instanceof SchemaSyntax.AddPartition)) {
-            command =
-                    new PartitionChanges(context).completeCommand(new VirtualColumns(context).completeCommand(command));
+            if (!isCascadingDrop(syntax)) {
+                command = new VirtualColumns(context).completeCommand(command);
+            }
+            command = new PartitionChanges(context).completeCommand(command);
             command = TableLiterals.completeCommand(context, command);
             // Other statements than DROP remove a table or view only by CASCADE.
             command = LiteralCascades.completeCommand(
                     context, command, !(syntax instanceof SchemaSyntax.Drop drop) || drop.cascade());
         }
         return new FunctionBodies(context).completeCommand(command);
+    }
+
+    private static boolean isCascadingDrop(StatementSyntax syntax) {
+        return switch (syntax) {
+            case SchemaSyntax.Drop drop -> drop.cascade();
+            case SchemaSyntax.ObjectStatement(ObjectSyntax.Drop drop) -> drop.cascade();
+            default -> false;
+        };
     }
 
     private static Command.Query bindArguments(BindContext context, StatementSyntax.ExecuteStatement execute) {

@@ -18,6 +18,11 @@ public interface PolicyRoles {
      */
     Optional<List<RowPolicy>> selectPolicies(AccessList table, @Nullable String viewOwnerId);
 
+    /** Returns whether the user is {@code ownerId} or inherits from it. Being a superuser counts only for null, which is no recorded owner. */
+    default boolean inheritsOwner(@Nullable String ownerId) {
+        return ownerId == null;
+    }
+
     default boolean isSuperuser(String roleId) {
         return false;
     }

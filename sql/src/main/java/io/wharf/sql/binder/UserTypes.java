@@ -106,6 +106,9 @@ record UserTypes(BindContext context) {
                     named,
                     null));
         }
+        if (context.omitsDomainChecks()) {
+            return branches;
+        }
         for (CheckConstraint check : domain.checks()) {
             branches.add(createBranch(
                     new Expression.Not(context.recordDefinition(

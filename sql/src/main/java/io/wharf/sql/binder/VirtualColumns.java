@@ -14,6 +14,7 @@ import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * Keeps the stored values of VIRTUAL columns equal to their expressions. DDL on functions or types after which such a column binds
- * differently rewrites its table, or is refused.
+ * differently rewrites its table, or is refused. Except for the replacement of a function, that applies only to {@link #streamCheckedTables}.
  */
 record VirtualColumns(BindContext context) {
     private static final String EXPRESSION_HINT =
@@ -43,14 +44,15 @@ record VirtualColumns(BindContext context) {
                 && keepsName(object)) {
             return addRewrite(ddl, object, newCatalog);
         }
-        requireSameValues(newCatalog);
+        requireSameValues(ddl.changes(), newCatalog);
         return command;
     }
 
     /** Throws if {@code changes} would change the values of a virtual column. */
     void checkChanges(List<SchemaChange> changes) {
         if (mayChangeColumns(changes)) {
-            requireSameValues(new ChangedCatalog(context.getEnvironment().catalog(), changes));
+            requireSameValues(
+                    changes, new ChangedCatalog(context.getEnvironment().catalog(), changes));
         }
     }
 
@@ -79,8 +81,33 @@ record VirtualColumns(BindContext context) {
                 .isPresent();
     }
 
-    private void requireSameValues(SchemaCatalog newCatalog) {
-        for (TableDefinition table : streamTables(newCatalog).toList()) {
+    /**
+     * Returns the tables of {@code newCatalog} that may block {@code changes}: the temporary tables of the session, and the permanent
+     * tables of the user's roles or of the owner of a changed function or type.
+     */
+    private Stream<TableDefinition> streamCheckedTables(List<SchemaChange> changes, SchemaCatalog newCatalog) {
+        BindEnvironment environment = context.getEnvironment();
+        SchemaCatalog catalog = environment.catalog();
+        Set<Optional<String>> objectOwners = changes.stream()
+                .flatMap(change -> switch (change) {
+                    case SchemaChange.AlterRelation(UserObject object) -> Stream.of(object);
+                    case SchemaChange.DropRelation(long id) -> catalog.findRelation(id).stream();
+                    default -> Stream.empty();
+                })
+                .filter(UserObject.class::isInstance)
+                .map(object -> PastReferences.findOwner(catalog, object))
+                .collect(Collectors.toSet());
+        return streamTables(newCatalog).filter(table -> {
+            if (SystemCatalog.isTemporarySchema(table.schemaName())) {
+                return table.schemaName().equals(context.getRelations().getTemporarySchemaName());
+            }
+            Optional<String> owner = PastReferences.findOwner(catalog, table);
+            return objectOwners.contains(owner) || environment.roles().inheritsOwner(owner.orElse(null));
+        });
+    }
+
+    private void requireSameValues(List<SchemaChange> changes, SchemaCatalog newCatalog) {
+        for (TableDefinition table : streamCheckedTables(changes, newCatalog).toList()) {
             for (ColumnDefinition column :
                     listChangedColumns(table, context.getEnvironment().catalog(), newCatalog)) {
                 String subject = "virtual column \"%s\" of table \"%s\"".formatted(column.name(), table.name());
@@ -99,7 +126,9 @@ record VirtualColumns(BindContext context) {
     /** Returns {@code ddl}, which replaces the function or enum {@code object}, with the computation of the affected columns. */
     private Command addRewrite(Command.ChangeSchema ddl, UserObject object, SchemaCatalog newCatalog) {
         SchemaCatalog catalog = context.getEnvironment().catalog();
-        List<TableDefinition> tables = streamTables(catalog)
+        List<TableDefinition> tables = (object instanceof FunctionDefinition
+                        ? streamTables(catalog)
+                        : streamCheckedTables(ddl.changes(), catalog))
                 .filter(table -> !listChangedColumns(table, catalog, newCatalog).isEmpty())
                 .toList();
         if (tables.isEmpty()) {
@@ -176,6 +205,9 @@ record VirtualColumns(BindContext context) {
                 .filter(column -> {
                     BindContext oldContext = createValueContext(oldCatalog);
                     BindContext newContext = createValueContext(newCatalog);
+                    // A check of a domain can raise an error, but changes no value.
+                    oldContext.omitDomainChecks();
+                    newContext.omitDomainChecks();
                     Optional<Expression> oldValue = tryBindValue(table, column, oldContext);
                     Optional<Expression> newValue = tryBindValue(table, column, newContext);
                     // The name, labels and constraints of a type also change a bound expression, without changing its
