@@ -19,9 +19,9 @@ If it has passed them, they still share it. A node may then hold a block of earl
 **Cost of the second fix.** A past clone reads each counter, and scans the id column of a sequence that has been set. A counter does not record when that happened. So an explicit id above such a sequence also separates the clone,
 and the discarded blocks leave a gap in the source's ids. Discarding waits like `setval`, and is 57P03 if a node neither responds nor is evicted.
 
-**Third fix.** A model-run tester of the second found that the clone of a role without `USAGE` still repeated ids: 110 rows had 107. Its statement discards no blocks, and a node's block straddled the cloned values.
-For such a role, the cloned values are now compared with the sequence's state at its last reset. If they follow it, the clone gets its own sequence, which starts after them. The source's sequence is only read.
-The cost is that an earlier forward `setval`, as in a restored dump, separates such a clone too, so both tables then generate equal values. That role's serial columns already do.
+**A third fix, which was undone.** A model-run tester of the second found that the clone of a role without `USAGE` still repeated ids: 110 rows had 107. Its statement discards no blocks, and a node's block straddled the cloned values.
+For such a role, 40fb9a8c compared the cloned values with the sequence's state at its last reset, and gave the clone its own sequence if they followed it. Another model-run tester found that the forward `setval` of any restored dump then separated such a clone,
+which reused 10 of 10 ids of its source. That is far more common than a backward reset, so the case stays open: `SequenceKnownIssuesTest.pastCloneOfAReaderSkipsTheBlocksThatNodesReservedAfterAReset` is expected to fail.
 
 **Still open.** A clone follows a later reset of a sequence that its default names, as PostgreSQL's copy does after `LIKE`. The default is then the same as one that a user wrote, and for that one the reset must apply.
 Only the `CLONE` statement can tell them apart, and each of its choices breaks something that works:
@@ -32,5 +32,5 @@ Only the `CLONE` statement can tell them apart, and each of its choices breaks s
 | Its own sequence on the source's counter, as a serial copy has after `SET DEFAULT` | `setval` on the source becomes 0A000, and a dump [separates them](../tools/dump-separates-serial-copies.md) |
 | The source's sequence, with a stored mark that makes a restart separate them | A new stored format. It would not cover `setval`, which changes no definition |
 
-**Test.** `RestoreCompletenessTest.pastCloneContinuesAnOwnedSequenceThatHasBeenRestarted`, `pastCloneSkipsItsValuesAfterAReset`, `pastCloneOfAReaderSkipsTheBlocksThatNodesReservedAfterAReset` and `pastCloneSkipsTheBlocksThatNodesReservedAfterAReset`;
+**Test.** `RestoreCompletenessTest.pastCloneContinuesAnOwnedSequenceThatHasBeenRestarted`, `pastCloneSkipsItsValuesAfterAReset`, `pastCloneOfAReaderKeepsASequenceThatWasSetForward` and `pastCloneSkipsTheBlocksThatNodesReservedAfterAReset`;
 `DumpTest.pastCloneOfARestoredTableContinuesAfterASetvalOfItsSource`. `DumpTest.cloneOfARestoredTableContinuesAfterAResetOfItsSource` is expected to fail.

@@ -140,13 +140,9 @@ public final class Counters {
 
     /** Returns whether all values of {@code generator} since its last reset follow {@code value}. */
     boolean startsAfter(Generator generator, long value) {
-        Generator.State origin = readOrigin(generator);
+        Generator.State origin =
+                selectOrigin(generator, readReservedRange(generator.counterId()).reset()).state;
         return generator.skipValues(origin, value).equals(origin);
-    }
-
-    /** Returns the state of {@code generator} at its last reset, or at its start. */
-    Generator.State readOrigin(Generator generator) {
-        return selectOrigin(generator, readReservedRange(generator.counterId()).reset()).state;
     }
 
     private void resetState(long counterId, Function<StoredBound, Generator.State> selectState) {

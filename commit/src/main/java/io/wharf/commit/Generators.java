@@ -62,11 +62,6 @@ public final class Generators {
         return counters.readState(generator);
     }
 
-    /** Returns the state before all values that a node may still hold in a block. */
-    public Generator.State readOrigin(Generator generator) {
-        return counters.readOrigin(generator);
-    }
-
     /** Returns once every node that is up continues from {@code state}. It cannot be cancelled, and each failure is 40003. */
     public void setState(Generator generator, Generator.State state) {
         try {

@@ -43,6 +43,28 @@ class SequenceKnownIssuesTest {
     }
 
     @Test
+    @KnownIssue(failurePattern = "repeated ids of the clone")
+    void pastCloneOfAReaderSkipsTheBlocksThatNodesReservedAfterAReset() throws SQLException {
+        cluster.executeSql(NODE_ID, "CREATE ROLE reader");
+        cluster.executeSql(NODE_ID, """
+                CREATE SEQUENCE ids; CREATE TABLE parcels (id int DEFAULT nextval('ids'));
+                INSERT INTO parcels SELECT FROM generate_series(1, 20); GRANT SELECT ON parcels TO reader""");
+        long version = cluster.queryLong(NODE_ID, "SELECT current_version FROM wharf_history");
+        cluster.executeSql(
+                NODE_ID, "TRUNCATE parcels; SELECT setval('ids', 1, false); INSERT INTO parcels DEFAULT VALUES");
+        try (Connection reader = cluster.openConnection(NODE_ID)) {
+            TestCluster.executeSql(reader, "SET ROLE reader");
+            TestCluster.executeSql(reader, "CREATE TEMP TABLE copied CLONE parcels FOR VERSION AS OF " + version);
+            cluster.executeSql(NODE_ID, "GRANT USAGE ON SEQUENCE ids TO reader");
+            TestCluster.executeSql(reader, "INSERT INTO copied DEFAULT VALUES");
+
+            assertThat(TestCluster.queryLong(reader, "SELECT count(*) - count(DISTINCT id) FROM copied"))
+                    .as("repeated ids of the clone")
+                    .isZero();
+        }
+    }
+
+    @Test
     @KnownIssue(failurePattern = "rows whose id is lastval")
     void lastvalIsThatOfAStoredRowAfterACatchUpTurnsAnInsertIntoAnUpdate() throws SQLException {
         cluster.executeSql(NODE_ID, """

@@ -154,8 +154,7 @@ public final class PastCloneGenerators {
      * Returns the first value of a new generator for {@code columns}, or empty if they can keep {@code generator}.
      *
      * @param followsRestarts whether a restart of the past sequence has moved {@code generator}
-     * @param mayDiscardBlocks whether the nodes may lose the values of {@code generator} that they have reserved. If not,
-     *     any value since its last reset may still be generated
+     * @param mayDiscardBlocks whether the nodes may lose the values of {@code generator} that they have reserved
      */
     private OptionalLong planRestart(
             Generator generator, List<ColumnDefinition> columns, boolean followsRestarts, boolean mayDiscardBlocks) {
@@ -169,7 +168,7 @@ public final class PastCloneGenerators {
         if (lastValue.isEmpty()) {
             return OptionalLong.empty();
         }
-        Generator.State state = mayDiscardBlocks ? generators.readState(generator) : generators.readOrigin(generator);
+        Generator.State state = generators.readState(generator);
         Generator.State skipped = generator.skipValues(state, lastValue.getAsLong());
         if (!skipped.equals(state)) {
             return OptionalLong.of(LongMath.saturatedAdd(skipped.lastValue(), generator.increment()));
