@@ -14,8 +14,24 @@ If `test_decoding` shows a change of one of them after the drop, the subscriptio
 Stopping at each transaction that spans the creation and the drop was rejected: one that writes no such table is complete.
 
 **Limits:** The check does not evaluate row filters, so it also stops at a row that the successor excludes.
-It uses the current catalog, so it misses a table that has been renamed since, and does not run if the stream itself has a publication that is gone.
 
-**Cost:** Before PostgreSQL 18, each such transaction needs one more temporary copy of the slot.
+**Two more variants** also lost the rows without an error. A model-run developer found them by reading, and another reproduced them.
+
+- The table had another name at the change, and `test_decoding` reports only that name.
+  Now a name is unidentified if no table has it, or if that table's row of `pg_type` is not older than the transaction.
+  An unidentified name stops the subscription if an omitted table or its schema may have been renamed since the position of the slot.
+  The catalog does not distinguish a rename from a creation or a new owner, so those can cause a needless stop in such a transaction.
+- The older successor was dropped later, and the check did not run because the catalog no longer had its tables.
+  Now it runs for each dropped previous publication. A table counts as covered if the absent successor sends a change of it from after the drop.
+  If that successor's row filter excludes all of those changes, the subscription stops needlessly.
+
+**Still open:** If that absent successor has a row filter and sends some of the table's changes, those that only the younger successor has are skipped.
+`stopsAtATransactionOfWhichADroppedSuccessorSendsOnlySomeRows` is expected to fail.
+A comparison of change counts with `test_decoding` was considered but not implemented: it would stop each such switch whose filter excludes a row.
+By reading, the check also misses two schemas that exchange their names, two tables whose names are exchanged by a transaction with an older id,
+and a name that contains a colon followed by a space.
+
+**Cost:** Before PostgreSQL 18, each such transaction needs one more temporary copy of the slot, and two more probes if the stream has an absent publication.
 
 **Test:** `Postgres17SubscriptionTest.stopsAtATransactionThatIsOlderThanOneOfTwoSuccessors`, `appliesATransactionThatWritesNoTableOfTheYoungerSuccessor` and `appliesAllRowsOrStopsAtARandomSplitOrMerge`.
+For the variants, `stopsAtATransactionWhoseTableWasRenamedSince`, `appliesATransactionThatWritesNoRenamedTable`, `appliesATransactionOnlyIfTheDroppedOlderSuccessorHadItsTable` and `appliesATransactionOfADroppedIntermediatePublication`.

@@ -161,9 +161,7 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
     void stopsAtATransactionThatIsOlderThanOneOfTwoSuccessors(String firstTableName) throws SQLException {
         splitPublicationDuringTransaction(firstTableName, "orders");
 
-        awaitMarkerOrStop();
-        assertThat(readRows(target, ERROR_QUERY).toString()).contains("cannot send a transaction", "\"orders\"");
-        assertThat(readRows(target, "TABLE orders")).isEmpty();
+        assertStopAtOrders();
         TestCluster.executeSql(target, "DROP TABLE orders; CREATE TABLE orders (id int)");
         alterSubscription("REFRESH PUBLICATION");
         assertAllRowsApplied();
@@ -178,16 +176,104 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
         awaitSameRows("TABLE markers");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE TABLE renamed (id int)"})
+    void stopsAtATransactionWhoseTableWasRenamedSince(String laterSql) throws SQLException {
+        executeOnSource("ALTER TABLE orders RENAME TO renamed");
+        commitTransactionAcrossSplit("markers", "renamed", "renamed");
+        executeOnSource("ALTER TABLE renamed RENAME TO orders; " + laterSql);
+        switchToSuccessors("second, third");
+
+        assertStopAtOrders();
+    }
+
+    @Test
+    void appliesATransactionThatWritesNoRenamedTable() throws SQLException {
+        executeOnSource("ALTER TABLE orders RENAME TO renamed");
+        commitTransactionAcrossSplit("markers", "markers", "renamed");
+        executeOnSource("ALTER TABLE renamed RENAME TO orders");
+        switchToSuccessors("second, third");
+
+        assertAllRowsApplied();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"orders", "markers"})
+    void appliesATransactionOnlyIfTheDroppedOlderSuccessorHadItsTable(String lastTableName) throws SQLException {
+        commitTransactionAcrossSplit("markers", lastTableName, "orders");
+        alterSubscription("SET PUBLICATION second, third WITH (refresh = false)");
+        executeOnSource("CREATE PUBLICATION fourth FOR TABLE markers");
+        executeOnSource("DROP PUBLICATION second");
+        switchToSuccessors("third, fourth");
+
+        if (lastTableName.equals("orders")) {
+            assertStopAtOrders();
+        } else {
+            assertAllRowsApplied();
+        }
+    }
+
+    @Test
+    void appliesATransactionOfADroppedIntermediatePublication() throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers, orders");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO orders VALUES (1)");
+            alterSubscription("SET PUBLICATION second WITH (refresh = false)");
+            executeOnSource("DROP PUBLICATION changes");
+            executeOnSource("CREATE PUBLICATION third FOR TABLE markers, orders");
+            TestCluster.executeSql(older, "INSERT INTO orders VALUES (2); COMMIT");
+        }
+        executeOnSource("DROP PUBLICATION second");
+        switchToSuccessors("third");
+
+        assertAllRowsApplied();
+    }
+
+    @Test
+    @KnownIssue(failurePattern = "has the orders .(3, 15|15, 3).")
+    void stopsAtATransactionOfWhichADroppedSuccessorSendsOnlySomeRows() throws SQLException {
+        executeOnSource("CREATE PUBLICATION second FOR TABLE markers, orders WHERE (id > 10)");
+        try (Connection older = postgres.connect(databaseName)) {
+            TestCluster.executeSql(older, "BEGIN; INSERT INTO markers VALUES (-1)");
+            executeOnSource("CREATE PUBLICATION third FOR TABLE orders WHERE (id <= 10)");
+            executeOnSource("DROP PUBLICATION changes");
+            TestCluster.executeSql(older, "INSERT INTO orders VALUES (5), (15); COMMIT");
+        }
+        alterSubscription("SET PUBLICATION second, third WITH (refresh = false)");
+        executeOnSource("CREATE PUBLICATION fourth FOR TABLE markers, orders WHERE (id > 10)");
+        executeOnSource("DROP PUBLICATION second");
+        switchToSuccessors("third, fourth");
+
+        assertStopAtOrders();
+    }
+
+    private void assertStopAtOrders() throws SQLException {
+        awaitMarkerOrStop();
+        assertThat(readRows(target, ERROR_QUERY).toString())
+                .as("the error of a subscription that has the orders %s", readRows(target, "TABLE orders"))
+                .contains("cannot send a transaction", "\"orders\"");
+        assertThat(readRows(target, "TABLE orders")).isEmpty();
+    }
+
     private void splitPublicationDuringTransaction(String firstTableName, String lastTableName) throws SQLException {
+        commitTransactionAcrossSplit(firstTableName, lastTableName, "orders");
+        switchToSuccessors("second, third");
+    }
+
+    private void commitTransactionAcrossSplit(String firstTableName, String lastTableName, String movedTableName)
+            throws SQLException {
         executeOnSource("CREATE TABLE unpublished (id int); CREATE PUBLICATION second FOR TABLE markers");
         try (Connection older = postgres.connect(databaseName)) {
             TestCluster.executeSql(older, "BEGIN; INSERT INTO %s VALUES (-1)".formatted(firstTableName));
-            executeOnSource("CREATE PUBLICATION third FOR TABLE orders");
+            executeOnSource("CREATE PUBLICATION third FOR TABLE " + movedTableName);
             executeOnSource("DROP PUBLICATION changes");
             TestCluster.executeSql(older, "INSERT INTO %s VALUES (-2); COMMIT".formatted(lastTableName));
         }
+    }
+
+    private void switchToSuccessors(String publicationNames) throws SQLException {
         insertOrders(3, 3);
-        alterSubscription("SET PUBLICATION second, third");
+        alterSubscription("SET PUBLICATION " + publicationNames);
         alterSubscription("ENABLE");
     }
 

@@ -3,6 +3,7 @@ package io.wharf.server.subscription;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.nio.ByteBuffer;
@@ -138,13 +139,20 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
             if (dropped.isInTransaction()) {
                 requireEarlierChanges(streamNames, name, dropped, position);
             }
-            // The catalog does not have the tables of an absent publication, which may have replaced this one.
+            // An added publication also fails before its creation, when an absent one of streamNames may have had all
+            // tables.
             if (dropped.hasFailed()
                     && dropped.failurePosition() < endPosition
-                    && !publisher.hasAbsentPublication(streamNames)) {
+                    && (isPreviousPublication(name) || !publisher.hasAbsentPublication(streamNames))) {
                 requireLaterChanges(streamNames, names, name, dropped.failurePosition(), position);
             }
         }
+    }
+
+    private boolean isPreviousPublication(String name) {
+        return entry.definition().listSwitches().stream()
+                .limit(1)
+                .anyMatch(first -> first.previousNames().contains(name));
     }
 
     private void requireEarlierChanges(List<String> streamNames, String droppedName, Result dropped, long position)
@@ -161,10 +169,18 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
     /** No stream shows the changes from {@code dropPosition} on if their publication is younger than the transaction's first change. */
     private void requireLaterChanges(
             List<String> streamNames, List<String> names, String droppedName, long dropPosition, long position)
-            throws SQLException {
+            throws SQLException, InterruptedException {
+        // The catalog does not have the tables of an absent publication, so only its changes show them.
+        List<String> absentNames = publisher.listAbsentPublications(streamNames);
+        Multiset<Integer> sentOids = absentNames.isEmpty()
+                ? ImmutableMultiset.of()
+                : Multisets.difference(
+                        runProbe(absentNames, position, 1).changedOids(),
+                        runProbe(absentNames, position, 1, dropPosition).changedOids());
         List<Integer> omittedOids = listCopiedTables().stream()
                 .map(Subscription.Table::publisherOid)
                 .filter(publisher.listExclusiveTableOids(names, streamNames)::contains)
+                .filter(oid -> !sentOids.contains(oid))
                 .toList();
         if (!omittedOids.isEmpty()) {
             rejectTables(
