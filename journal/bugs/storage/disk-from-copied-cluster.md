@@ -116,6 +116,25 @@ The request is an empty `discard_void_records`, which all releases since 13aa3cd
 
 **Tests.** `PairedCopyScenarioTest.preservesTheOriginalWhileThePartnerOfTheCopyIsDown` and `preservesTheOriginalAgainAfterTheShardHasRecovered`. `preservesOnceWhileARejoinIsRetried` and `preservesNothingAfterRestartsWhileAFormerPartnerIsDown` check the number of directories.
 
+## Commits after the preservation are not kept (open)
+
+**Found by** a model-run tester of storage.
+
+**Symptom.** A node started on a copy's disk while clients wrote. In 3 of 5 runs, 1 to 38 acknowledged rows were neither readable in the cluster nor in `discarded/`. With the writers stopped first, all were preserved.
+
+**Cause.** `Rejoin.rejoinShard` calls `preservePeersOfPossibleCopy` before any fence, and the peers accept writes between their checkpoints and the arrival of the copy's records.
+
+**Failed attempts.** Both sent the same request from `fenceReplicas`, after the fences.
+
+- Only in the rejoin of the copy's node. Both tests below still failed, and the peers still preserved their disks before any fence. A peer that the copy's disk excludes rejoins too, and sends the request itself.
+- In every rejoin. The writes before the fence were then preserved, but not those after it: a fence only raises the epoch, and clients continue in the new one. Their records have higher ballots than the copy's, but by reading they would continue a log whose earlier entries the copy replaces. `PairedCopyScenarioTest.preservesOnceWhileARejoinIsRetried` failed too, since it expects the directories although no fence arrives. And, by reading, the fence removes the only evidence against a disk without a stamp, its higher epoch, so a rejoin that is interrupted there would preserve nothing.
+
+A fix has to stop the peers' votes from their checkpoints until the rejoin ends. That would also stop the shard when a single cluster recovers from one old disk, and was not tried.
+
+**Workaround.** Stop the writers before the node starts.
+
+**Tests.** `UnrecognizedDiskTest.preservesWritesAcknowledgedBeforeTheFence` and `preservesWritesAcknowledgedAfterTheFence` are expected to fail.
+
 ## Limits
 
 The stamps need cluster format version 5, and the copy's node must have finished its last rejoin, with both peers or with one and a witness. Its map otherwise spreads only if the peers cannot read the register, and one of them is still in the register's shard.
