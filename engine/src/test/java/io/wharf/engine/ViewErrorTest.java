@@ -134,6 +134,34 @@ class ViewErrorTest extends EngineTestBase {
     @ParameterizedTest(name = "{index}")
     @MethodSource("listOversizedColumnQueries")
     void errorOfAnOversizedColumnDoesNotDependOnTheReadersCondition(String query) {
+        assertEqualLookupOutcomes(query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "generate_series(n, n) value",
+                "LATERAL (SELECT CASE WHEN random() < 2 THEN n END AS value) item",
+                "LATERAL (SELECT n AS value FROM contracts other WHERE other.id = converted.id ORDER BY 1 LIMIT 1) item"
+            })
+    void errorOfALateralOperandDoesNotDependOnTheReadersCondition(String item) {
+        assertEqualLookupOutcomes(
+                "(SELECT id, value FROM (SELECT id, content::int AS n FROM contracts) converted, %s)".formatted(item));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CASE WHEN current_setting('app.codes') = '' THEN id ELSE current_setting('app.codes')::int END",
+                "(CASE WHEN current_setting('app.codes') = '' THEN content ELSE current_setting('app.codes') END)::int",
+                "content::int = ANY (CASE WHEN current_setting('app.codes') = '' THEN ARRAY[id] ELSE current_setting('app.codes')::int[] END)"
+            })
+    void errorOfAFoldedCaseDoesNotDependOnTheReadersCondition(String column) {
+        assertEqualLookupOutcomes("(SELECT id, %s AS value FROM contracts)".formatted(column));
+    }
+
+    /** Compares the lookups of the hidden key 1 and the missing key 3 in a view that filters {@code query}. */
+    private void assertEqualLookupOutcomes(String query) {
         TestSession reader = createContracts("true");
         local.execute("""
                 CREATE TABLE signed AS SELECT 'x' || n AS code FROM generate_series(2, 9) n;

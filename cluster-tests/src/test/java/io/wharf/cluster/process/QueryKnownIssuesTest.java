@@ -404,6 +404,23 @@ class QueryKnownIssuesTest {
                 WHERE id + 0 = 1""")).isEqualTo("10");
     }
 
+    @Test
+    @KnownIssue(failurePattern = "division by zero")
+    void lookupInACommonTableWithAComputedArraySkipsOtherRows() throws SQLException {
+        cluster.executeSql("ingest-0", "CREATE ROLE rate_reader");
+        cluster.executeSql("ingest-0", """
+                CREATE TABLE team_orders (id int PRIMARY KEY, tenant int, team text, quantity int);
+                INSERT INTO team_orders SELECT n, n / 11, 'UTF8', (n <> 7)::int FROM generate_series(1, 100000) n;
+                CREATE VIEW team_rates AS WITH rates AS (
+                    SELECT id, tenant,
+                        CASE WHEN team = ANY (string_to_array(current_setting('server_encoding'), ',')) THEN 10 / quantity END AS rate
+                    FROM team_orders)
+                SELECT rates.* FROM rates LEFT JOIN rates other USING (id) WHERE rates.tenant = 0;
+                GRANT SELECT ON team_rates TO rate_reader""");
+        assertThat(queryValueAsRole("rate_reader", "SELECT rate FROM team_rates WHERE id = 3"))
+                .isEqualTo("10");
+    }
+
     /** The grouping key expands to 3^12 column references. */
     @Test
     @KnownIssue(failurePattern = "division by zero")

@@ -122,7 +122,11 @@ final class BarrierAnalysis {
                 addEarlyInputs(node);
             }
         }
-        Plans.getInputs(node).forEach(input -> visitNode(input, mayBeRemoved || removesRows, isNested));
+        // The right input of a lateral join adds the symbols that it reads from the left input to earlySymbols.
+        List<Plan> inputs = node instanceof Plan.Join join && join.lateral()
+                ? List.of(join.right(), join.left())
+                : Plans.getInputs(node);
+        inputs.forEach(input -> visitNode(input, mayBeRemoved || removesRows, isNested));
     }
 
     /** {@link ColumnDeferral} moves no column above a window, or above a set operation other than UNION ALL. */
@@ -160,6 +164,10 @@ final class BarrierAnalysis {
         } else if (mayBeRemoved && !Fallibility.canFail(value)) {
             // The column is not deferred, although it may fail at the range limits.
             visitExpression(value, List.of());
+        } else if (mayBeRemoved && FoldedColumns.mayFoldToFailure(value)) {
+            // If folding removes all column references, the column is not deferred, and fails as it does on NULL
+            // operands.
+            fallibleConstants.add(FoldedColumns.replaceColumnsWithNull(value));
         }
     }
 

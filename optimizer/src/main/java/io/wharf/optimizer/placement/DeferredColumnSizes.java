@@ -116,7 +116,14 @@ final class DeferredColumnSizes {
             case Expression.Constant(var _, String literal) -> literal.length();
             case Expression.ArrayConstructor constructor ->
                 constructor.elements().size();
-            default -> BarrierFences.isConstant(array) ? OVERSIZED_NODE_COUNT : 0;
+            case Expression.Case choice
+            when FoldedColumns.mayFoldToConstant(choice) ->
+                FoldedColumns.streamResults(choice)
+                        .mapToLong(DeferredColumnSizes::countFoldedElements)
+                        .max()
+                        .orElse(0);
+            default ->
+                Expressions.isRepeatable(array) && FoldedColumns.mayFoldToConstant(array) ? OVERSIZED_NODE_COUNT : 0;
         };
     }
 }
