@@ -22,13 +22,11 @@ Stopping at each transaction that spans the creation and the drop was rejected: 
   An unidentified name stops the subscription if an omitted table or its schema may have been renamed since the position of the slot.
   The catalog does not distinguish a rename from a creation or a new owner, so those can cause a needless stop in such a transaction.
 - The older successor was dropped later, and the check did not run because the catalog no longer had its tables.
-  Now it runs for each dropped previous publication. A table counts as covered if the absent successor sends a change of it from after the drop.
-  If that successor's row filter excludes all of those changes, the subscription stops needlessly.
+  Now it runs for each dropped previous publication. A table counts as covered if the absent successor sends as many changes of it from after the drop as `test_decoding` shows.
+  Accepting any one change was tried first, and lost rows if the successors divided the table by row filters (`stopsAtATransactionOfWhichADroppedSuccessorSendsOnlySomeRows`).
+  If no successor's row filter admits a change, the subscription stops needlessly.
 
-**Still open:** If that absent successor has a row filter and sends some of the table's changes, those that only the younger successor has are skipped.
-`stopsAtATransactionOfWhichADroppedSuccessorSendsOnlySomeRows` is expected to fail.
-A comparison of change counts with `test_decoding` was considered but not implemented: it would stop each such switch whose filter excludes a row.
-By reading, the check also misses two schemas that exchange their names, two tables whose names are exchanged by a transaction with an older id,
+**Not reproduced:** By reading, the check misses two schemas that exchange their names, two tables whose names are exchanged by a transaction with an older id,
 and a name that contains a colon followed by a space.
 
 **Cost:** Before PostgreSQL 18, each such transaction needs one more temporary copy of the slot, and two more probes if the stream has an absent publication.

@@ -230,7 +230,6 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "has the orders .(3, 15|15, 3).")
     void stopsAtATransactionOfWhichADroppedSuccessorSendsOnlySomeRows() throws SQLException {
         executeOnSource("CREATE PUBLICATION second FOR TABLE markers, orders WHERE (id > 10)");
         try (Connection older = postgres.connect(databaseName)) {

@@ -1,5 +1,8 @@
 package io.wharf.server.subscription;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.sql.SQLException;
@@ -71,31 +74,32 @@ record CommitInspector(Publisher publisher) {
     }
 
     /**
-     * Returns those of {@code tableOids} that the transactions between {@code startPosition} and {@code endPosition} have changed at or after
+     * Returns, once for each change, those of {@code tableOids} that the transactions between {@code startPosition} and {@code endPosition} have changed at or after
      * {@code changePosition}, also through a partition. The plugin identifies a table by its name at the change. If a name may now
      * belong to no table or to another one, the result also has each table that may have been renamed since the position of the slot.
      * Renaming a table rewrites its row of pg_type, which most other alterations do not.
      */
-    List<Integer> listChangedOids(List<Integer> tableOids, long startPosition, long endPosition, long changePosition)
-            throws SQLException {
+    Multiset<Integer> countChangedOids(
+            List<Integer> tableOids, long startPosition, long endPosition, long changePosition) throws SQLException {
         String slotName = copySlot("find the tables of a transaction that is older than the change of publications");
         advanceSlot(slotName, startPosition);
         List<List<String>> rows = publisher.runSql(
                 """
-                WITH headers (header, id_age) AS MATERIALIZED (
-                    SELECT DISTINCT convert_from(substr(data, 1, position(': ' IN data)), getdatabaseencoding()), age(xid)
-                    FROM pg_logical_slot_peek_binary_changes(?, ?, NULL) WHERE lsn >= ?::pg_lsn AND substr(data, 1, 6) = 'table '),
+                WITH headers (header, id_age, change_count) AS MATERIALIZED (
+                    SELECT convert_from(substr(data, 1, position(': ' IN data)), getdatabaseencoding()), age(xid), count(*)
+                    FROM pg_logical_slot_peek_binary_changes(?, ?, NULL) WHERE lsn >= ?::pg_lsn AND substr(data, 1, 6) = 'table ' GROUP BY 1, 2),
                 tables AS MATERIALIZED (
                     SELECT typrelid, format(' %I.%I', nspname, relname) AS table_name, age(t.xmin) AS name_age, age(n.xmin) AS schema_age
                     FROM pg_class c JOIN pg_type t ON t.oid = reltype JOIN pg_namespace n ON n.oid = relnamespace),
                 unidentified AS MATERIALIZED (
                     SELECT FROM headers, regexp_matches(header, '( (?:"[^"]*"|[^ ",:])+)[,:]', 'g') parts
                     WHERE NOT EXISTS (SELECT FROM tables WHERE table_name = parts[1] COLLATE "C" AND name_age NOT BETWEEN 0 AND id_age))
-                SELECT DISTINCT id FROM unnest(?::oid[]) id, LATERAL (SELECT id UNION SELECT relid::oid FROM pg_partition_tree(id)) tree (member_id)
+                SELECT id, sum(change_count) FROM unnest(?::oid[]) id, LATERAL (SELECT id UNION SELECT relid::oid FROM pg_partition_tree(id)) tree (member_id)
                 JOIN tables ON typrelid = member_id JOIN pg_replication_slots ON slot_name = ?, headers
                 WHERE strpos(header, table_name || ':') > 0 OR strpos(header, table_name || ',') > 0
                     OR (EXISTS (SELECT FROM unidentified)
-                        AND (name_age BETWEEN 0 AND age(catalog_xmin) OR schema_age BETWEEN 0 AND age(catalog_xmin)))""",
+                        AND (name_age BETWEEN 0 AND age(catalog_xmin) OR schema_age BETWEEN 0 AND age(catalog_xmin)))
+                GROUP BY id""",
                 slotName,
                 Publisher.formatPosition(endPosition),
                 Publisher.formatPosition(changePosition),
@@ -103,8 +107,9 @@ record CommitInspector(Publisher publisher) {
                 slotName);
         publisher.runSql("SELECT pg_drop_replication_slot(?)", slotName);
         return rows.stream()
-                .map(row -> Integer.parseUnsignedInt(row.getFirst()))
-                .toList();
+                .collect(ImmutableMultiset.toImmutableMultiset(
+                        row -> Integer.parseUnsignedInt(row.getFirst()),
+                        row -> Ints.saturatedCast(Long.parseLong(row.getLast()))));
     }
 
     private void advanceSlot(String slotName, long position) throws SQLException {

@@ -180,12 +180,12 @@ record PublicationProbe(SubscriptionStore.Entry entry, Publisher publisher, long
         List<Integer> omittedOids = listCopiedTables().stream()
                 .map(Subscription.Table::publisherOid)
                 .filter(publisher.listExclusiveTableOids(names, streamNames)::contains)
-                .filter(oid -> !sentOids.contains(oid))
                 .toList();
         if (!omittedOids.isEmpty()) {
+            Multiset<Integer> changedOids =
+                    new CommitInspector(publisher).countChangedOids(omittedOids, position, endPosition, dropPosition);
             rejectTables(
-                    new CommitInspector(publisher).listChangedOids(omittedOids, position, endPosition, dropPosition)
-                            ::contains,
+                    oid -> changedOids.count(oid) > sentOids.count(oid),
                     "from after the drop of publication \"%s\", and changes from before the creation of the table's new publication"
                             .formatted(droppedName));
         }
