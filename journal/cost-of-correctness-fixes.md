@@ -193,3 +193,26 @@ Later fixes of foreign keys, subscriptions, views and the benchmark's checker we
 | MERGE, s | 1.56, 0.86, 0.98 | 1.02, 1.07, 0.70 |
 
 All ranges of the writes overlap. The first MERGE varies by a factor of two in both builds, so this series does not confirm that it has become slower.
+
+## The fixes after b697452f
+
+The same commands, alternating three times between 13aa3cd3 and 1a386793. The host was busier than in the previous series. No run had a wrong answer or a failed request.
+
+| At 1x | 13aa3cd3 | 1a386793 |
+|---|---|---|
+| CPU wait at both rates, s | 168, 55, 245 | 185, 50, 131 |
+| Ingest p50 after the MERGE, ms | 7.2, 5.2, 6.2 | 6.2, 7.2, 6.1 |
+| Ingest p99 during the MERGE, ms | 45, 14, 28 | 21, 71, 14 |
+| Dashboard p99 during the MERGE, ms | 7.4, 2.6, 5.9 | 3.6, 4.4, 3.8 |
+| Other databases' p99 during the MERGE, ms | 18, 44, 45 | 12, 17, 46 |
+| MERGE, s | 1.12, 1.63, 0.81 | 0.67, 0.77, 0.60 |
+| Closed loop, 1,000 queries/s | 46, 43, 38 | 37, 37, 42 |
+
+| At 10x | 13aa3cd3 | 1a386793 |
+|---|---|---|
+| Ingest p50 after the MERGE, ms | 9.2, 8.6, 16 | 13, 7.7, 9.7 |
+| Ingest p99 from the start of the MERGE, ms | 37, 40, 62 | 59, 45, 46 |
+| Dashboard p99 from the start of the MERGE, ms | 8.6, 34, 125 | 15, 59, 21 |
+| MERGE, s | 1.67, 1.23, 1.73 | 1.29, 1.44, 1.58 |
+
+The ranges of the latencies overlap. The closed loop's median is 13% lower, which the previous series did not show; with this noise, a cost there is possible but not established.
