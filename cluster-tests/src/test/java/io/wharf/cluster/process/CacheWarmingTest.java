@@ -36,6 +36,9 @@ class CacheWarmingTest {
                     .as("two columns and an equality index")
                     .hasSize(3);
 
+            // The stop makes the idle node save its usage, as it does every 5 s.
+            cluster.stopCluster();
+            cluster.startCluster();
             cluster.killNode(NODE);
             Directories.deleteDirectory(cacheDirectory);
             cluster.startNode(NODE);

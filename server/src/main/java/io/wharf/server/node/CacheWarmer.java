@@ -92,6 +92,12 @@ final class CacheWarmer implements AutoCloseable {
                 loadTable(table);
             }));
         }
+        try {
+            // The loaded tables are not new usage. Saving them would lose which tables the group has written.
+            savedTables = describeTables();
+        } catch (RuntimeException exception) {
+            LOG.debug("cannot describe the warmed tables", exception);
+        }
         LOG.info(
                 "warmed the caches of {} tables in {} ms",
                 tables.size(),
