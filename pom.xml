@@ -21,10 +21,13 @@
     <module>optimizer</module>
     <module>general-executor</module>
     <module>local-executor</module>
+    <module>keyed-writes</module>
+    <module>planner</module>
     <module>distribution</module>
     <module>engine</module>
     <module>maintenance</module>
     <module>pgwire</module>
+    <module>connectors</module>
     <module>bench</module>
     <module>server</module>
     <module>cluster-tests</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.wharf</groupId>
-      <artifactId>wharf-local-executor</artifactId>
+      <artifactId>wharf-planner</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>wharf-local-executor</artifactId>
-  <description>Execution of plans in Java, and the choice of an executor.</description>
+  <description>Execution of plans in Java.</description>
 
   <dependencies>
     <dependency>

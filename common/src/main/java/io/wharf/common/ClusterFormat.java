@@ -12,7 +12,7 @@ public final class ClusterFormat {
     public static final int INITIAL_VERSION = 1;
 
     /** The highest version that this release supports, and that of a new cluster. */
-    public static final int LATEST_VERSION = 6;
+    public static final int LATEST_VERSION = 7;
 
     private final AtomicInteger version;
 

@@ -2,6 +2,14 @@ package io.wharf.common;
 
 /** A stored format or message that the releases below its {@link ClusterFormat} version cannot read. */
 public enum FormatFeature {
+    PROJECTIONS(7, "a projection"),
+
+    DELETE_RUNS(7, "storing deleted row ids outside checkpoints"),
+
+    ROW_SLOTS(7, "row slots and paged key indexes"),
+
+    PAGE_READS(7, "reading pages of several objects in one request"),
+
     STORED_INDEXES(2, "a stored index"),
     EVALUATOR_VERSIONS(6, "an index entry that an earlier release computes differently"),
     LOCKS(2, "a lock or an exported snapshot"),

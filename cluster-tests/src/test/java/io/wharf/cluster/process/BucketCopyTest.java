@@ -12,7 +12,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
-import io.wharf.server.config.PrivateFiles;
+import io.wharf.common.PrivateFiles;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.s3.MinioServer;
 import io.wharf.store.s3.S3Config;

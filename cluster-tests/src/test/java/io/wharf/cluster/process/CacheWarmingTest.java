@@ -3,7 +3,7 @@ package io.wharf.cluster.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.cluster.harness.TestCluster;
-import io.wharf.server.node.Directories;
+import io.wharf.common.Directories;
 import java.io.File;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

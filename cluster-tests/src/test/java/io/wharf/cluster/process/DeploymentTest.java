@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
-import io.wharf.server.config.PrivateFiles;
+import io.wharf.common.PrivateFiles;
 import io.wharf.store.PortRange;
 import java.io.IOException;
 import java.io.InputStream;

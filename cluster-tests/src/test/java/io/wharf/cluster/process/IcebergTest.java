@@ -9,7 +9,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import io.wharf.cluster.harness.Programs;
 import io.wharf.cluster.harness.TestCluster;
-import io.wharf.server.config.PrivateFiles;
+import io.wharf.common.PrivateFiles;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.s3.MinioServer;
 import io.wharf.store.s3.S3Config;

@@ -3,7 +3,7 @@ package io.wharf.cluster.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.cluster.harness.TestCluster;
-import io.wharf.server.config.PrivateFiles;
+import io.wharf.common.PrivateFiles;
 import io.wharf.store.s3.MinioServer;
 import io.wharf.store.s3.S3Config;
 import java.io.IOException;

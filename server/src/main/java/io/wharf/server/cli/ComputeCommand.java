@@ -1,7 +1,7 @@
 package io.wharf.server.cli;
 
 import io.wharf.catalog.NodeAddress;
-import io.wharf.server.UsageException;
+import io.wharf.common.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.node.ComputeNode;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.wharf.server.cli;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.UsageException;
 import io.wharf.data.TimeZones;
-import io.wharf.server.UsageException;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.ClusterLayout;
 import io.wharf.server.local.LocalNode;

@@ -1,7 +1,7 @@
 package io.wharf.server.cli;
 
-import io.wharf.server.export.OutputFile;
-import io.wharf.server.export.ParquetExporter;
+import io.wharf.connectors.export.OutputFile;
+import io.wharf.connectors.export.ParquetExporter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

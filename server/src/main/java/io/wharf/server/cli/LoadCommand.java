@@ -1,9 +1,9 @@
 package io.wharf.server.cli;
 
-import io.wharf.server.load.CsvDialect;
-import io.wharf.server.load.FileLoader;
-import io.wharf.server.load.SourceFile;
-import io.wharf.server.load.TimeOptions;
+import io.wharf.connectors.load.CsvDialect;
+import io.wharf.connectors.load.FileLoader;
+import io.wharf.connectors.load.SourceFile;
+import io.wharf.connectors.load.TimeOptions;
 import java.io.Console;
 import java.io.IOException;
 import java.nio.charset.Charset;

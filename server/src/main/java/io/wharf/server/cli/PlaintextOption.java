@@ -1,7 +1,7 @@
 package io.wharf.server.cli;
 
 import com.google.common.net.HostAndPort;
-import io.wharf.server.UsageException;
+import io.wharf.common.UsageException;
 import io.wharf.server.config.Configuration;
 import java.net.InetAddress;
 import java.net.UnknownHostException;

@@ -1,8 +1,8 @@
 package io.wharf.server.cli;
 
 import com.google.common.io.Closer;
+import io.wharf.common.UsageException;
 import io.wharf.maintenance.backup.BackupRestorer;
-import io.wharf.server.UsageException;
 import io.wharf.server.config.ConfigurationFile;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.local.LocalCluster;

@@ -1,6 +1,6 @@
 package io.wharf.server.cli;
 
-import io.wharf.server.UsageException;
+import io.wharf.common.UsageException;
 import picocli.CommandLine.Option;
 
 /** The {@code --zone} of a node. */

@@ -1,7 +1,7 @@
 package io.wharf.server.config;
 
 import com.google.common.base.Strings;
-import io.wharf.server.UsageException;
+import io.wharf.common.UsageException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -6,12 +6,12 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.connectors.HttpResponses;
+import io.wharf.connectors.iceberg.RestCatalog;
+import io.wharf.connectors.subscription.SubscriptionService;
 import io.wharf.engine.Engine;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Visibility;
-import io.wharf.server.iceberg.RestCatalog;
-import io.wharf.server.node.MonitoringServer;
-import io.wharf.server.subscription.SubscriptionService;
 import io.wharf.store.StoreUnavailableException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -58,7 +58,7 @@ public final class ConsoleHandler implements HttpHandler {
         headers.set("Cache-Control", "no-store");
         String path = exchange.getRequestURI().getPath();
         if (path.equals("/console.js")) {
-            MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/javascript", ConsoleFrame.SCRIPT);
+            HttpResponses.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/javascript", ConsoleFrame.SCRIPT);
         } else if (!Set.of("/", "/history", "/subscriptions").contains(path) && !isCatalogRequest(exchange)) {
             sendError(
                     exchange,
@@ -114,7 +114,7 @@ public final class ConsoleHandler implements HttpHandler {
         };
         String html = ConsoleFrame.renderHtml(
                 sample, visibility, path.equals("/") ? ActivityRecorder.WINDOW : TABLE_REFRESH_INTERVAL, content);
-        MonitoringServer.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/html", html);
+        HttpResponses.sendResponse(exchange, HttpURLConnection.HTTP_OK, "text/html", html);
     }
 
     private Optional<Principal> authenticateViewer(HttpExchange exchange) {
@@ -163,6 +163,6 @@ public final class ConsoleHandler implements HttpHandler {
         if (status == HttpURLConnection.HTTP_UNAVAILABLE) {
             exchange.getResponseHeaders().set("Refresh", Long.toString(ActivityRecorder.WINDOW.toSeconds()));
         }
-        MonitoringServer.sendResponse(exchange, status, "text/plain", message + "\n");
+        HttpResponses.sendResponse(exchange, status, "text/plain", message + "\n");
     }
 }

@@ -2,10 +2,10 @@ package io.wharf.server.local;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import io.wharf.server.UsageException;
+import io.wharf.common.PrivateFiles;
+import io.wharf.common.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
-import io.wharf.server.config.PrivateFiles;
 import io.wharf.server.node.NodeDirectory;
 import io.wharf.server.node.StorageProcess;
 import java.io.IOException;

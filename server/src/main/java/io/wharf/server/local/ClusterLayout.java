@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import io.wharf.server.UsageException;
+import io.wharf.common.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.node.ComputeNode;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.wharf.server.local;
 
-import io.wharf.server.UsageException;
+import io.wharf.common.Directories;
+import io.wharf.common.UsageException;
 import io.wharf.server.node.ComputeNode;
-import io.wharf.server.node.Directories;
 import io.wharf.server.node.Polling;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.wharf.server.local;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.wharf.server.UsageException;
+import io.wharf.common.UsageException;
 import io.wharf.server.node.MonitoringServer;
 import io.wharf.server.node.NodeState;
 import io.wharf.server.node.Polling;

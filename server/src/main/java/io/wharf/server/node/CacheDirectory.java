@@ -1,6 +1,7 @@
 package io.wharf.server.node;
 
-import io.wharf.server.config.PrivateFiles;
+import io.wharf.common.Directories;
+import io.wharf.common.PrivateFiles;
 import io.wharf.table.TableStorage;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

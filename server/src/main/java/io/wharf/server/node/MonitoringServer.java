@@ -8,13 +8,13 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.wharf.connectors.HttpResponses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -87,17 +87,6 @@ public final class MonitoringServer implements AutoCloseable {
     }
 
     private static void sendText(HttpExchange exchange, int status, String text) throws IOException {
-        sendResponse(exchange, status, "text/plain; version=0.0.4", text);
-    }
-
-    /** Sends {@code text} in UTF-8, and closes {@code exchange}. */
-    public static void sendResponse(HttpExchange exchange, int status, String mediaType, String text)
-            throws IOException {
-        try (exchange) {
-            byte[] body = text.getBytes(StandardCharsets.UTF_8);
-            exchange.getResponseHeaders().set("Content-Type", mediaType + "; charset=utf-8");
-            exchange.sendResponseHeaders(status, body.length);
-            exchange.getResponseBody().write(body);
-        }
+        HttpResponses.sendResponse(exchange, status, "text/plain; version=0.0.4", text);
     }
 }

@@ -1,8 +1,8 @@
 package io.wharf.server.node;
 
 import com.google.common.primitives.Longs;
-import io.wharf.server.UsageException;
-import io.wharf.server.config.PrivateFiles;
+import io.wharf.common.PrivateFiles;
+import io.wharf.common.UsageException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;

@@ -1,6 +1,6 @@
 package io.wharf.server.node;
 
-import io.wharf.server.UsageException;
+import io.wharf.common.UsageException;
 import io.wharf.store.proto.MapNode;
 import io.wharf.store.proto.MapShard;
 import io.wharf.store.protocol.ShardLayout;

@@ -2,10 +2,10 @@ package io.wharf.server.node;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.wharf.common.PrivateFiles;
+import io.wharf.common.UsageException;
 import io.wharf.common.rpc.RpcTransport;
-import io.wharf.server.UsageException;
 import io.wharf.server.config.Configuration;
-import io.wharf.server.config.PrivateFiles;
 import io.wharf.store.StorageNodeStatus;
 import io.wharf.store.node.StorageNode;
 import io.wharf.store.node.StorageNodeConfig;

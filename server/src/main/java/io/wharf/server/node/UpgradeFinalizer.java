@@ -5,7 +5,7 @@ import io.wharf.catalog.FormatUpgrade;
 import io.wharf.catalog.FormatUpgrade.NodeRelease;
 import io.wharf.catalog.Topology;
 import io.wharf.common.ClusterFormat;
-import io.wharf.server.UsageException;
+import io.wharf.common.UsageException;
 import io.wharf.server.config.Configuration;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.StorageNodeStatus;

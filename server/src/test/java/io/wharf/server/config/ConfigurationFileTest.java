@@ -3,7 +3,8 @@ package io.wharf.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.wharf.server.UsageException;
+import io.wharf.common.PrivateFiles;
+import io.wharf.common.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

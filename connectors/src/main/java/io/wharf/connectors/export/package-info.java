@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.connectors.export;
+
+import org.jspecify.annotations.NullMarked;

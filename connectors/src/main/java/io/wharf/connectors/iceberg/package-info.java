@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.connectors.iceberg;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.connectors.load;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,4 @@
+@NullMarked
+package io.wharf.connectors.subscription;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.wharf</groupId>
+    <artifactId>wharf</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>wharf-keyed-writes</artifactId>
+  <description>Writes that find their target rows by primary key: point writes and key joins.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.wharf</groupId>
+      <artifactId>wharf-local-executor</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,4 +1,0 @@
-@NullMarked
-package io.wharf.server.export;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,0 @@
-@NullMarked
-package io.wharf.server.iceberg;
-
-import org.jspecify.annotations.NullMarked;

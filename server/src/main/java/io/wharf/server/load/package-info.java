@@ -1,4 +1,0 @@
-@NullMarked
-package io.wharf.server.load;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,0 @@
-@NullMarked
-package io.wharf.server.subscription;
-
-import org.jspecify.annotations.NullMarked;
