@@ -144,3 +144,7 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 - [Tools](bugs/tools)
 - [Transactions](bugs/transactions)
 - [Upgrades](bugs/upgrades)
+
+## Large tables
+
+- [The main job on a billion rows, before projections](full-size-before-projections.md)

@@ -24,11 +24,13 @@ import io.wharf.table.cache.NewestFiles;
 import io.wharf.table.cache.ObjectReader;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.cache.ObjectTransfers;
+import io.wharf.table.cache.PageCache;
 import io.wharf.table.cache.ParquetFileCache;
 import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.KeyCache;
 import io.wharf.table.key.SharedKeyFilters;
+import io.wharf.table.page.PageReader;
 import io.wharf.table.partial.BaseRowReader;
 import io.wharf.table.partial.PartialFileCache;
 import io.wharf.table.proto.ObjectReference;
@@ -99,6 +101,7 @@ public final class TableStorage implements AutoCloseable {
     private final ObjectTransfers transfers;
     private final ParquetFiles parquetFiles;
     private final BlockCache blockCache;
+    private final PageCache pageCache;
     private final MappedIndexes mappedIndexes;
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
     private final ReadAdmission lookupAdmission = new ReadAdmission("keys and rows that are not cached");
@@ -132,6 +135,7 @@ public final class TableStorage implements AutoCloseable {
         transfers = new ObjectTransfers(store);
         parquetFiles = new ParquetFiles(duckDb);
         blockCache = new BlockCache(transfers, getObjectDirectory(options.directory), options.cacheCapacityBytes);
+        pageCache = new PageCache(blockCache);
         mappedIndexes = new MappedIndexes(blockCache, transfers, transferWorkers);
         fileCache = new PartialFileCache(new ParquetFileCache(this));
         baseRowReader = fileCache::readRows;
@@ -177,6 +181,10 @@ public final class TableStorage implements AutoCloseable {
 
     public ObjectReader getObjectReader() {
         return blockCache;
+    }
+
+    public PageReader getPageReader() {
+        return pageCache;
     }
 
     public KeyCache getKeyCache() {
