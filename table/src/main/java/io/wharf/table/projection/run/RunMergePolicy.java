@@ -1,0 +1,117 @@
+package io.wharf.table.projection.run;
+
+import io.wharf.table.proto.ProjectionPart;
+import io.wharf.table.proto.ProjectionRunRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.ToLongFunction;
+
+/** Chooses which runs of one projection to merge. A query reads every run, so the policy is leveled. */
+public final class RunMergePolicy {
+    /** A run is merged with all smaller ones once it is at most this many times as large as they are together. */
+    private static final int SIZE_RATIO = 4;
+
+    /** Smaller runs count as this large, because a run costs a query more than their merge costs. */
+    private static final long MIN_ENTRY_COUNT = 16_384;
+
+    static final int MAX_INPUT_COUNT = 64;
+
+    /** A run is rewritten once about this share of its entries is below its time floor. */
+    private static final double MAX_EXPIRED_SHARE = 0.3;
+
+    /** Moves all entries of the runs {@code inputIds} to the run {@code outputId}, which exists after the first step. */
+    public record Merge(List<Long> inputIds, long outputId) {
+        /** Returns a merge into a new run. */
+        public static Merge create(List<Long> inputIds) {
+            return new Merge(inputIds, createRunId());
+        }
+
+        public Set<Long> getRunIds() {
+            Set<Long> ids = new HashSet<>(inputIds);
+            ids.add(outputId);
+            return ids;
+        }
+    }
+
+    private RunMergePolicy() {}
+
+    /**
+     * Returns a merge that is due: a new one, or else an unfinished one. Merges of different runs may proceed at the same time.
+     *
+     * @param busyRunIds the {@link Merge#getRunIds runs} of the merges that have a step in progress
+     */
+    public static Optional<Merge> chooseMerge(List<ProjectionRunRecord> runs, Set<Long> busyRunIds) {
+        Set<Long> existingIds = new HashSet<>();
+        runs.forEach(run -> existingIds.add(run.getId()));
+        Set<Long> excludedIds = new HashSet<>(busyRunIds);
+        List<Merge> unfinishedMerges = new ArrayList<>();
+        for (ProjectionRunRecord run : sortBySize(runs)) {
+            Merge merge = new Merge(
+                    run.getInputIdsList().stream().filter(existingIds::contains).toList(), run.getId());
+            if (!merge.inputIds.isEmpty() && merge.getRunIds().stream().noneMatch(excludedIds::contains)) {
+                unfinishedMerges.add(merge);
+            }
+            if (!merge.inputIds.isEmpty()) {
+                excludedIds.addAll(merge.getRunIds());
+            }
+        }
+        List<ProjectionRunRecord> idleRuns = sortBySize(
+                runs.stream().filter(run -> !excludedIds.contains(run.getId())).toList());
+        int inputCount =
+                countInputs(idleRuns, run -> Math.max(MIN_ENTRY_COUNT, RunRecords.countEntries(run)), SIZE_RATIO);
+        if (inputCount > 1) {
+            return Optional.of(Merge.create(idleRuns.subList(0, inputCount).stream()
+                    .map(ProjectionRunRecord::getId)
+                    .toList()));
+        }
+        return unfinishedMerges.stream()
+                .findFirst()
+                .or(() -> idleRuns.stream()
+                        .filter(run -> estimateExpiredShare(run) > MAX_EXPIRED_SHARE)
+                        .findFirst()
+                        .map(run -> Merge.create(List.of(run.getId()))));
+    }
+
+    /** Returns how many of the first {@code ascendingRuns} to merge. */
+    static <T> int countInputs(List<T> ascendingRuns, ToLongFunction<T> sizeFunction, int sizeRatio) {
+        int inputCount = 0;
+        long smallerSize = 0;
+        for (int index = 0; index < Math.min(ascendingRuns.size(), MAX_INPUT_COUNT); index++) {
+            long size = sizeFunction.applyAsLong(ascendingRuns.get(index));
+            if (size <= smallerSize * sizeRatio) {
+                inputCount = index + 1;
+            }
+            smallerSize += size;
+        }
+        return inputCount;
+    }
+
+    static long createRunId() {
+        return UUID.randomUUID().getLeastSignificantBits();
+    }
+
+    private static List<ProjectionRunRecord> sortBySize(List<ProjectionRunRecord> runs) {
+        return runs.stream()
+                .sorted(Comparator.comparingLong(RunRecords::countEntries))
+                .toList();
+    }
+
+    /** Assumes that the times of each part are uniform. */
+    private static double estimateExpiredShare(ProjectionRunRecord run) {
+        long floor = RunRecords.getTimeFloor(run);
+        double expiredCount = 0;
+        for (ProjectionPart part : run.getPartsList()) {
+            if (part.getMinTime() < floor) {
+                double share = ((double) floor - (double) part.getMinTime())
+                        / ((double) part.getMaxTime() - (double) part.getMinTime() + 1);
+                expiredCount += Math.min(1, share) * RunRecords.countEntries(part);
+            }
+        }
+        return expiredCount / (double) RunRecords.countEntries(run);
+    }
+}

@@ -1,0 +1,105 @@
+package io.wharf.table.projection.run;
+
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.ProjectionMergeStep;
+import io.wharf.table.proto.ProjectionPart;
+import io.wharf.table.proto.ProjectionRunRecord;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Deterministic functions of the descriptors of stored runs. None of them reads storage. */
+public final class RunRecords {
+    private RunRecords() {}
+
+    public static List<ObjectReference> listObjects(ProjectionRunRecord run) {
+        return run.getPartsList().stream().map(ProjectionPart::getObject).toList();
+    }
+
+    /** Returns the number of entries, with those below the time floor that are still stored. */
+    public static long countEntries(ProjectionRunRecord run) {
+        return run.getPartsList().stream().mapToLong(RunRecords::countEntries).sum();
+    }
+
+    static int countEntries(ProjectionPart part) {
+        return part.getEntryCount() - part.getFirstOrdinal();
+    }
+
+    /** Returns {@code run} without the entries whose time is before {@code time}, or empty if no part remains. NULL times remain. */
+    public static Optional<ProjectionRunRecord> dropEntriesBefore(ProjectionRunRecord run, long time) {
+        if (run.getPartsList().stream().allMatch(part -> part.getMinTime() >= time)) {
+            return Optional.of(run);
+        }
+        List<ProjectionPart> parts = run.getPartsList().stream()
+                .filter(part -> part.getHasNullTimes() || part.getMaxTime() >= time)
+                .toList();
+        return parts.isEmpty()
+                ? Optional.empty()
+                : Optional.of(run.toBuilder()
+                        .clearParts()
+                        .addAllParts(parts)
+                        .setTimeFloor(Math.max(time, getTimeFloor(run)))
+                        .build());
+    }
+
+    /**
+     * Returns {@code runs} after {@code step}, or empty if one of its inputs has changed since it was planned. The sum of the entries
+     * stays the same. Unchanged records keep their identity, and runs without entries are removed.
+     */
+    public static Optional<List<ProjectionRunRecord>> applyStep(
+            List<ProjectionRunRecord> runs, ProjectionMergeStep step) {
+        Map<Long, ProjectionRunRecord> runsById = new LinkedHashMap<>();
+        runs.forEach(run -> runsById.put(run.getId(), run));
+        List<Long> remainingInputIds = new ArrayList<>();
+        for (ProjectionMergeStep.Input input : step.getInputsList()) {
+            ProjectionRunRecord run = runsById.get(input.getId());
+            if (run == null
+                    || countEntries(run) != input.getEntryCount()
+                    || getTimeFloor(run) != (input.hasTimeFloor() ? input.getTimeFloor() : Long.MIN_VALUE)) {
+                return Optional.empty();
+            }
+            if (input.getMovedEntryCount() == input.getEntryCount()) {
+                runsById.remove(input.getId());
+            } else {
+                runsById.put(input.getId(), sliceRun(run, input.getMovedEntryCount(), input.getEntryCount()));
+                remainingInputIds.add(input.getId());
+            }
+        }
+        ProjectionRunRecord output =
+                runsById.getOrDefault(step.getOutputId(), ProjectionRunRecord.getDefaultInstance()).toBuilder()
+                        .setId(step.getOutputId())
+                        .addAllParts(step.getOutputPartsList())
+                        .clearInputIds()
+                        .addAllInputIds(remainingInputIds)
+                        .build();
+        if (output.getPartsCount() > 0) {
+            runsById.put(output.getId(), output);
+        }
+        return Optional.of(List.copyOf(runsById.values()));
+    }
+
+    static long getTimeFloor(ProjectionRunRecord run) {
+        return run.hasTimeFloor() ? run.getTimeFloor() : Long.MIN_VALUE;
+    }
+
+    /** Returns the parts of {@code run} that hold its entries from index {@code start} to before {@code end}, without earlier entries. */
+    static ProjectionRunRecord sliceRun(ProjectionRunRecord run, long start, long end) {
+        ProjectionRunRecord.Builder slice = run.toBuilder().clearParts();
+        long partStart = 0;
+        for (ProjectionPart part : run.getPartsList()) {
+            long partEnd = partStart + countEntries(part);
+            if (partEnd > start && partStart < end) {
+                slice.addParts(
+                        partStart >= start
+                                ? part
+                                : part.toBuilder()
+                                        .setFirstOrdinal(part.getFirstOrdinal() + (int) (start - partStart))
+                                        .build());
+            }
+            partStart = partEnd;
+        }
+        return slice.build();
+    }
+}

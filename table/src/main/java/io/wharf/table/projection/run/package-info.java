@@ -1,0 +1,5 @@
+/** The sorted runs of projections: their format, writer, merger and reader. See docs/formats.md and journal/projection-runs.md. */
+@NullMarked
+package io.wharf.table.projection.run;
+
+import org.jspecify.annotations.NullMarked;
