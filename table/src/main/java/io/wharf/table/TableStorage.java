@@ -119,7 +119,8 @@ public final class TableStorage implements AutoCloseable {
     private volatile UploadListener uploadListener = (_, _) -> {};
     private volatile BaseRowReader baseRowReader;
     private volatile int minInheritedColumnCount = DEFAULT_MIN_INHERITED_COLUMN_COUNT;
-    private final DeleteFileCache deleteFiles = new DeleteFileCache(MemoryUse.DELETE_FILE_CACHE.getLimitBytes());
+    private final DeleteFileCache deleteFiles =
+            new DeleteFileCache(MemoryUse.DELETE_FILE_CACHE.getLimitBytes(), MemoryPool.HEAP.getHeapBytes() / 4);
 
     /** Opens the tables of a cluster that has the latest format. */
     public TableStorage(ObjectStore store, DuckDbInstance duckDb, Options options) {
@@ -370,8 +371,8 @@ public final class TableStorage implements AutoCloseable {
     }
 
     public DeleteFile loadDeleteFile(ObjectReference object) {
-        Supplier<DeleteFile> load =
-                () -> deleteFiles.loadFile(object.getKey(), () -> RowIdSet.decodeSet(transfers.downloadBytes(object)));
+        Supplier<DeleteFile> load = () ->
+                deleteFiles.loadFile(object.getKey(), object.getSizeBytes(), () -> transfers.downloadBytes(object));
         return isDeleteFileLoaded(object) ? load.get() : Cancellation.callCancellably(load);
     }
 

@@ -14,7 +14,6 @@ import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.proto.SubscriptionRequest;
 import io.wharf.commit.replica.Prefetcher;
 import io.wharf.commit.replica.Replicas;
-import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcConnection;
 import java.time.Duration;
@@ -275,9 +274,14 @@ public final class Owners {
             var _ = pending.response().whenComplete((_, _) -> retentions.clear());
             loop.submitRequest(pending);
         } catch (RuntimeException e) {
-            Status status = e instanceof WharfException failure && failure.getSqlState() == SqlState.SNAPSHOT_TOO_OLD
-                    ? Status.UPLOAD_REVOKED
-                    : Status.STORAGE_UNAVAILABLE;
+            Status status = !(e instanceof WharfException failure)
+                    ? Status.STORAGE_UNAVAILABLE
+                    : switch (failure.getSqlState()) {
+                        case SNAPSHOT_TOO_OLD -> Status.UPLOAD_REVOKED;
+                        case INSUFFICIENT_RESOURCES -> Status.OVERLOADED;
+                        default -> Status.STORAGE_UNAVAILABLE;
+                    };
+
             pending.response()
                     .complete(
                             Responses.createResponse(status, "its owner cannot read a delete file: " + e.getMessage()));

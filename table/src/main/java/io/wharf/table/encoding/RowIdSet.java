@@ -1,6 +1,8 @@
 package io.wharf.table.encoding;
 
 import com.google.protobuf.ByteString;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,6 +15,9 @@ public final class RowIdSet {
     private static final long[] NO_LONGS = {};
     private static final int[] NO_RANKS = {};
     public static final RowIdSet EMPTY = createRange(0, 0);
+
+    /** The encoded form of a set with this many slots still fits an array. */
+    private static final int MAX_SLOT_COUNT = 1 << 26;
 
     private final long firstId;
     private final long endId;
@@ -237,6 +242,13 @@ public final class RowIdSet {
         return writer.finishBytes();
     }
 
+    /** Returns the {@link #getSlotCount} of the encoded set {@code bytes}, without decoding it. */
+    public static int readSlotCount(ByteString bytes) {
+        int slotCount =
+                bytes.isEmpty() ? 0 : new ByteReader(bytes, "row id set", FormatVersions.ROW_ID_SET).readCount();
+        return slotCount == 0 ? decodeSet(bytes).getSlotCount() : slotCount;
+    }
+
     public static RowIdSet decodeSet(ByteString bytes) {
         if (bytes.isEmpty()) {
             return EMPTY;
@@ -275,6 +287,14 @@ public final class RowIdSet {
                 : new RowIdSet(firstId, endId, size, wordIndexes, words, ranks);
     }
 
+    private static WharfException createSizeError() {
+        return new WharfException(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "a set of row ids exceeds the limit of %d ids in %d words of 64 ids"
+                                .formatted(Integer.MAX_VALUE, MAX_SLOT_COUNT))
+                .withHint("Divide the statement into several transactions.");
+    }
+
     private boolean isRange() {
         return words.length == 0;
     }
@@ -294,6 +314,7 @@ public final class RowIdSet {
         private long[] wordIndexes = NO_LONGS;
         private long[] words = NO_LONGS;
         private int slotCount;
+        private long idCount;
 
         public void addId(long id) {
             addWord(id >>> 6, 1L << id);
@@ -301,18 +322,26 @@ public final class RowIdSet {
 
         public void addWord(long wordIndex, long word) {
             if (slotCount > 0 && wordIndexes[slotCount - 1] == wordIndex) {
+                idCount += Long.bitCount(word & ~words[slotCount - 1]);
                 words[slotCount - 1] |= word;
             } else if (word != 0) {
                 if (slotCount == words.length) {
+                    if (slotCount == MAX_SLOT_COUNT) {
+                        throw createSizeError();
+                    }
                     wordIndexes = Arrays.copyOf(wordIndexes, Math.max(4, slotCount * 2));
                     words = Arrays.copyOf(words, wordIndexes.length);
                 }
                 wordIndexes[slotCount] = wordIndex;
                 words[slotCount++] = word;
+                idCount += Long.bitCount(word);
             }
         }
 
         public RowIdSet build() {
+            if (idCount > Integer.MAX_VALUE) {
+                throw createSizeError();
+            }
             return slotCount == 0
                     ? EMPTY
                     : createFromSlots(Arrays.copyOf(wordIndexes, slotCount), Arrays.copyOf(words, slotCount));
