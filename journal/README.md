@@ -148,3 +148,4 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 ## Large tables
 
 - [The main job on a billion rows, before projections](full-size-before-projections.md)
+- [Reading small pages of many objects](page-reads.md)

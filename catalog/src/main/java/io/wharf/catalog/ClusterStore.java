@@ -121,9 +121,19 @@ public final class ClusterStore implements ObjectStore, AsyncRangeReader {
     }
 
     @Override
+    public boolean tryStartReplicaReads(List<ObjectRange> ranges, RangeConsumer consumer) {
+        return isRecentlyConfirmed()
+                && storage instanceof AsyncRangeReader reader
+                && reader.tryStartReplicaReads(
+                        ranges.stream()
+                                .map(range -> new ObjectRange(qualifyKey(range.key()), range.offset(), range.length()))
+                                .toList(),
+                        consumer);
+    }
+
+    @Override
     public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
-        return !mismatched
-                && ticker.read() - confirmedAtNanos < BACKGROUND_CONFIRMATION_AGE.toNanos() * 2
+        return isRecentlyConfirmed()
                 && storage instanceof AsyncRangeReader reader
                 && reader.tryStartRead(qualifyKey(key), ranges, callback);
     }
@@ -167,6 +177,10 @@ public final class ClusterStore implements ObjectStore, AsyncRangeReader {
     @Override
     public long getThrottledRequestCount() {
         return storage.getThrottledRequestCount();
+    }
+
+    private boolean isRecentlyConfirmed() {
+        return !mismatched && ticker.read() - confirmedAtNanos < BACKGROUND_CONFIRMATION_AGE.toNanos() * 2;
     }
 
     private String qualifyKey(String key) {

@@ -70,6 +70,13 @@ public record SplitStore(ObjectStore logStore, DataBucket bucket) implements Obj
     }
 
     @Override
+    public boolean tryStartReplicaReads(List<ObjectRange> ranges, RangeConsumer consumer) {
+        return !bucket.isConfigured()
+                && logStore instanceof AsyncRangeReader reader
+                && reader.tryStartReplicaReads(ranges, consumer);
+    }
+
+    @Override
     public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
         return logStore instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, callback);
     }

@@ -21,25 +21,25 @@ public final class ByteRanges {
     /** Returns the results of {@code reader} for all of {@code ranges}, or empty if one of them is. An interrupt ends all reads. */
     public static Optional<List<ByteString>> readConcurrently(
             List<ObjectStore.Range> ranges, Function<ObjectStore.Range, Optional<ByteString>> reader) {
-        List<ByteString> contents = (ranges.size() == 1
-                        ? ranges.stream().map(reader)
-                        : readOnOtherThreads(ranges, reader).stream())
+        List<ByteString> contents = mapConcurrently(ranges, reader).stream()
                 .flatMap(Optional::stream)
                 .toList();
         return contents.size() == ranges.size() ? Optional.of(contents) : Optional.empty();
     }
 
-    /** {@code Gatherers.mapConcurrent} would ignore an interrupt. */
-    private static List<Optional<ByteString>> readOnOtherThreads(
-            List<ObjectStore.Range> ranges, Function<ObjectStore.Range, Optional<ByteString>> reader) {
+    /** Returns the result of {@code reader} for each of {@code ranges}. An interrupt ends all reads, which {@code Gatherers.mapConcurrent} would ignore. */
+    public static <T, R> List<R> mapConcurrently(List<T> ranges, Function<T, R> reader) {
+        if (ranges.size() <= 1) {
+            return ranges.stream().map(reader).toList();
+        }
         ExecutorService threads = Executors.newFixedThreadPool(
                 MAX_CONCURRENT_READS, Thread.ofVirtual().factory());
         try {
-            List<Future<Optional<ByteString>>> reads = ranges.stream()
+            List<Future<R>> reads = ranges.stream()
                     .map(range -> threads.submit(() -> reader.apply(range)))
                     .toList();
-            List<Optional<ByteString>> contents = new ArrayList<>(reads.size());
-            for (Future<Optional<ByteString>> read : reads) {
+            List<R> contents = new ArrayList<>(reads.size());
+            for (Future<R> read : reads) {
                 contents.add(read.get());
             }
             return contents;

@@ -104,6 +104,13 @@ public final class CircuitBreakingStore implements ObjectStore, AsyncRangeReader
     }
 
     @Override
+    public boolean tryStartReplicaReads(List<ObjectRange> ranges, RangeConsumer consumer) {
+        return isAvailable()
+                && store instanceof AsyncRangeReader reader
+                && reader.tryStartReplicaReads(ranges, consumer);
+    }
+
+    @Override
     public boolean tryStartRead(String key, List<Range> ranges, Consumer<@Nullable List<ByteString>> callback) {
         return isAvailable() && store instanceof AsyncRangeReader reader && reader.tryStartRead(key, ranges, callback);
     }

@@ -24,7 +24,6 @@ import io.wharf.table.cache.NewestFiles;
 import io.wharf.table.cache.ObjectReader;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.cache.ObjectTransfers;
-import io.wharf.table.cache.PageCache;
 import io.wharf.table.cache.ParquetFileCache;
 import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.encoding.RowIdSet;
@@ -101,7 +100,6 @@ public final class TableStorage implements AutoCloseable {
     private final ObjectTransfers transfers;
     private final ParquetFiles parquetFiles;
     private final BlockCache blockCache;
-    private final PageCache pageCache;
     private final MappedIndexes mappedIndexes;
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
     private final ReadAdmission lookupAdmission = new ReadAdmission("keys and rows that are not cached");
@@ -136,7 +134,6 @@ public final class TableStorage implements AutoCloseable {
         transfers = new ObjectTransfers(store);
         parquetFiles = new ParquetFiles(duckDb);
         blockCache = new BlockCache(transfers, getObjectDirectory(options.directory), options.cacheCapacityBytes);
-        pageCache = new PageCache(blockCache);
         mappedIndexes = new MappedIndexes(blockCache, transfers, transferWorkers);
         fileCache = new PartialFileCache(new ParquetFileCache(this));
         baseRowReader = fileCache::readRows;
@@ -185,7 +182,7 @@ public final class TableStorage implements AutoCloseable {
     }
 
     public PageReader getPageReader() {
-        return pageCache;
+        return blockCache.getPageReader();
     }
 
     public KeyCache getKeyCache() {

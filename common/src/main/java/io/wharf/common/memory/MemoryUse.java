@@ -9,7 +9,7 @@ public enum MemoryUse {
     SUMMARY_CACHE(Kind.REVOCABLE, 4, "summaries"),
     ROLLUP_CACHE(Kind.REVOCABLE, 10, "rollups"),
     PLAN_CACHE(Kind.REVOCABLE, 6, "cached statements and plans"),
-    LOOKUP_BLOCKS(Kind.REVOCABLE, 8, "the blocks that lookups read most often"),
+    LOOKUP_BLOCKS(Kind.REVOCABLE, 15, "the blocks and pages that lookups read most often"),
     OBJECT_METADATA(Kind.REVOCABLE, 3, "the block checksums and footers of files"),
     INDEX_FILTERS(Kind.REVOCABLE, 25, "the Bloom filters of unique indexes"),
     UNIQUE_KEYS(Kind.REVOCABLE, 10, "the unique keys of unflushed rows"),

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.FileChannels;
+import io.wharf.store.ObjectStore.Range;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.DiskUsage;
 import io.wharf.store.protocol.BlobFormat;
@@ -205,6 +206,22 @@ final class FileBlobStore implements BlobStore {
             }
         }
         return null;
+    }
+
+    @Override
+    public @Nullable List<ByteString> readUnverifiedRanges(ByteString blobId, List<Range> ranges) {
+        if (unusableBlobIds.contains(blobId)) {
+            return null;
+        }
+        try (FileChannel file = FileChannel.open(getBlobFile(blobId))) {
+            return ranges.stream()
+                    .map(range -> BlobFormat.readUnverifiedRange(
+                            range, (offset, target) -> FileChannels.readFully(file, HEADER_BYTES + offset, target)))
+                    .toList();
+        } catch (IOException | UncheckedIOException _) {
+            // The reader repeats this as a verified read, which reports any damage.
+            return null;
+        }
     }
 
     /** The file stays until a good copy replaces it, since its other blocks may be the only readable ones. */

@@ -31,14 +31,17 @@ final class RequestRouter implements AutoCloseable {
     private static final int BASE_COST_BYTES = 64 << 10;
 
     /** A read of at most this many blocks is likely a lookup's, for which a query waits. */
-    private static final int MAX_SHORT_READ_BLOCK_COUNT = 32;
+    private static final int MAX_SHORT_READ_BLOCK_COUNT = 48;
 
     private final NodeReplicas replicas;
     private final Consumer<Throwable> failureHandler;
     private final DiskWatchdog watchdog;
     private final WriteLoop writeLoop;
     private final FairScheduler queries = new FairScheduler("store-query", 4, ThreadScheduling.LOW_LATENCY);
-    private final FairScheduler shortReads = new FairScheduler("store-short-read", 4, ThreadScheduling.LOW_LATENCY);
+
+    /** A disk needs this many reads in flight to reach its rate of small reads. */
+    private final FairScheduler shortReads = new FairScheduler("store-short-read", 16, ThreadScheduling.LOW_LATENCY);
+
     private final FairScheduler bulkReads = new FairScheduler("store-bulk-read", 3, ThreadScheduling.BULK);
 
     /** Each thread has at most one chunk between its write and its sync, which bounds the data ahead of a commit's sync. */
@@ -72,11 +75,16 @@ final class RequestRouter implements AutoCloseable {
             isQueued = writeLoop.submitRequest(request, payload.size(), replyConsumer);
         } else {
             long blockCount = request.getReadBlocks().getBlockCount()
+                    + request.getReadRanges().getLengthsList().stream()
+                            .mapToLong(BlobFormat::countBlocks)
+                            .sum()
                     + request.getFurtherBlocksList().stream()
                             .mapToLong(BlobBlocks::getBlockCount)
                             .sum();
             FairScheduler reads =
-                    request.hasReadBlocks() && blockCount <= MAX_SHORT_READ_BLOCK_COUNT ? shortReads : bulkReads;
+                    (request.hasReadBlocks() || request.hasReadRanges()) && blockCount <= MAX_SHORT_READ_BLOCK_COUNT
+                            ? shortReads
+                            : bulkReads;
             FairScheduler scheduler = request.hasWriteBlocks() ? bulkWrites : request.hasBulkGroup() ? reads : queries;
             long cost = BASE_COST_BYTES + payload.size() + blockCount * BlobFormat.BLOCK_BYTES;
             isQueued = scheduler.submitTask(
@@ -101,6 +109,7 @@ final class RequestRouter implements AutoCloseable {
                         READ_KEY,
                         LIST_KEYS,
                         READ_BLOCKS,
+                        READ_RANGES,
                         WRITE_BLOCKS,
                         FETCH_RECORDS -> counters.merge("client_requests", count.sum(), Long::sum);
                 default -> {}

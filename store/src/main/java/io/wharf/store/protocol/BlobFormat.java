@@ -3,6 +3,7 @@ package io.wharf.store.protocol;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.store.ChecksumOutput;
+import io.wharf.store.ObjectStore.Range;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.Request;
 import io.wharf.store.proto.Value;
@@ -94,6 +95,20 @@ public final class BlobFormat {
         return blocks.toBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(data.array()))
                 .build();
+    }
+
+    /** Returns {@code range} of a blob's content, with one read of its encoded form from {@code encodedBlob}. */
+    public static ByteString readUnverifiedRange(Range range, Source encodedBlob) {
+        long firstBlock = range.offset() / BLOCK_BYTES;
+        int checksumCount = (int) Math.max(0, countBlocks(range.offset() + range.length()) - firstBlock - 1);
+        byte[] bytes = new byte[range.length() + checksumCount * Integer.BYTES];
+        encodedBlob.readContent(range.offset() + firstBlock * Integer.BYTES, ByteBuffer.wrap(bytes));
+        for (int block = 1; block <= checksumCount; block++) {
+            int start = (int) ((firstBlock + block) * BLOCK_BYTES - range.offset());
+            System.arraycopy(
+                    bytes, start + block * Integer.BYTES, bytes, start, Math.min(BLOCK_BYTES, range.length() - start));
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes, 0, range.length());
     }
 
     /** Returns whether the data has the expected length and checksums. */

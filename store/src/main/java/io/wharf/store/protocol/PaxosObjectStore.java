@@ -65,6 +65,7 @@ public class PaxosObjectStore implements ObjectStore, AsyncRangeReader {
     private final String group;
     private final Proposer proposer;
     private final ShardLister lister;
+    private final @Nullable ReplicaReads replicaReads;
 
     // These limits keep the chunks in flight on a connection below its queue limit. Short reads have their own, so
     // that they never wait for a whole file. Theirs counts blocks, since one row needs a small read for each column.
@@ -82,6 +83,8 @@ public class PaxosObjectStore implements ObjectStore, AsyncRangeReader {
         this.group = group;
         this.proposer = new Proposer(router, router::getShard);
         this.lister = new ShardLister(router, proposer);
+        this.replicaReads =
+                environment instanceof RpcEnvironment network ? new ReplicaReads(router, network, group) : null;
     }
 
     @Override
@@ -160,6 +163,15 @@ public class PaxosObjectStore implements ObjectStore, AsyncRangeReader {
             }
         }
         return readObject(key, 0, chosen -> readRanges(chosen, ranges));
+    }
+
+    @Override
+    public boolean tryStartReplicaReads(List<ObjectRange> ranges, RangeConsumer consumer) {
+        if (replicaReads == null || !router.getLayout().allowsFeature(FormatFeature.PAGE_READS)) {
+            return false;
+        }
+        replicaReads.startReads(ranges, consumer);
+        return true;
     }
 
     @Override

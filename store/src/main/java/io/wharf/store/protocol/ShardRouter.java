@@ -98,10 +98,13 @@ public final class ShardRouter {
         return localZone.isEmpty()
                 ? defaultNode
                 : shard.getNodes().stream()
-                        .filter(node ->
-                                getLayout().getZone(node).equals(localZone) && environment.hasJustAnswered(node))
+                        .filter(node -> isInLocalZone(node) && environment.hasJustAnswered(node))
                         .findFirst()
                         .orElse(defaultNode);
+    }
+
+    boolean isInLocalZone(int node) {
+        return !localZone.isEmpty() && getLayout().getZone(node).equals(localZone);
     }
 
     public Environment getEnvironment() {

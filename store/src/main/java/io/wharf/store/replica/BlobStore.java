@@ -1,6 +1,7 @@
 package io.wharf.store.replica;
 
 import com.google.protobuf.ByteString;
+import io.wharf.store.ObjectStore.Range;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.DiskUsage;
 import java.util.List;
@@ -35,6 +36,10 @@ public interface BlobStore {
                 .toList();
         return contents.size() == chunks.size() ? ByteString.copyFrom(contents) : null;
     }
+
+    /** Returns the content of {@code ranges} without reading their blocks' checksums, or null if the blob is absent or unreadable. */
+    @Nullable
+    List<ByteString> readUnverifiedRanges(ByteString blobId, List<Range> ranges);
 
     /** Removes the blob if it exists, without waiting for the disk. */
     void removeBlob(ByteString blobId);

@@ -47,6 +47,7 @@ public final class NodeReplicas {
     private final long incarnation;
     private final WitnessTable witnessTable;
     private final DiskVerifier verifier;
+    private final RangeReader rangeReader;
     private final Map<ByteString, Optional<ByteString>> batch = new HashMap<>();
 
     /** Includes the changes of the current batch. */
@@ -75,6 +76,7 @@ public final class NodeReplicas {
         durableAssignment = writerAssignment;
         unverifiedMapVersion = writerAssignment.getMapVersion();
         verifier = new DiskVerifier(rows, blobs, this::getAssignment);
+        rangeReader = new RangeReader(this::readRecord, blobs);
     }
 
     /** Applies the requests in order with at most one sync. Not thread-safe; after an exception the object is unusable. */
@@ -219,6 +221,12 @@ public final class NodeReplicas {
         }
         if (request.hasGetDiskUsage()) {
             return Messages.createReply(Reply.Code.OK).setDiskUsage(blobs.measureDiskUsage());
+        }
+        if (request.hasReadRanges()) {
+            return assignment.layout() == null
+                    ? Messages.createReply(Reply.Code.NO_BLOB)
+                    : Messages.createReply(Reply.Code.OK)
+                            .addAllRangeContents(rangeReader.readRanges(request.getReadRanges()));
         }
         if (request.hasReadBlocks()) {
             // A blob never changes, so any copy will do.

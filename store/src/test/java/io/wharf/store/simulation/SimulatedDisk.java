@@ -2,12 +2,14 @@ package io.wharf.store.simulation;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.wharf.store.ObjectStore.Range;
 import io.wharf.store.proto.BlobBlocks;
 import io.wharf.store.proto.DiskUsage;
 import io.wharf.store.protocol.Records;
 import io.wharf.store.replica.BlobStore;
 import io.wharf.store.replica.CorruptRecordException;
 import io.wharf.store.replica.RowStore;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -194,6 +196,11 @@ final class SimulatedDisk implements RowStore, BlobStore {
     @Override
     public ByteString readBlocks(BlobBlocks blocks) {
         return blobs.get(blocks.getBlobId());
+    }
+
+    @Override
+    public List<ByteString> readUnverifiedRanges(ByteString blobId, List<Range> ranges) {
+        throw new UnsupportedOperationException("simulated clients read with a quorum");
     }
 
     @Override

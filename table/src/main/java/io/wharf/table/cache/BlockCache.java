@@ -13,6 +13,7 @@ import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.page.PageReader;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +55,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
     private final HeapBlocks heapBlocks;
     private final LookupBlockWriter lookupWriter;
     private final BlockFetcher fetcher;
+    private final PageCache pages;
     private final SharedLoads<MetadataKey, Object> metadataLoads = new SharedLoads<>();
     private final MemoryLimiter prefetchMemory = new MemoryLimiter(MemoryUse.READ_AHEAD);
     private final Cache<MetadataKey, Metadata> metadata = MemoryPool.HEAP.registerCache(
@@ -70,6 +72,11 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         directory = new BlockDirectory(path, capacityBytes, heapBlocks::getSizeBytes);
         lookupWriter = new LookupBlockWriter(directory);
         fetcher = new BlockFetcher(transfers, directory, heapBlocks, lookupWriter);
+        pages = new PageCache(transfers, directory, heapBlocks);
+    }
+
+    public PageReader getPageReader() {
+        return pages;
     }
 
     @Override
@@ -374,7 +381,7 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         });
     }
 
-    private static void checkRange(ObjectReference object, ByteRange range) {
+    static void checkRange(ObjectReference object, ByteRange range) {
         if (range.offset() < 0 || range.getEndOffset() > object.getSizeBytes()) {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED,

@@ -14,10 +14,15 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of the block cache that is in the heap: the verified blocks that lookups read most often. A hit needs no system call,
+ * The part of the block cache that is in the heap: the verified blocks and pages that lookups read most often. A hit needs no system call,
  * checksum or copy, and an admission no write. Thread-safe.
  */
 final class HeapBlocks {
+    /** Identifies a part of an object. */
+    interface Key {
+        String objectKey();
+    }
+
     private static final int OVERHEAD_BYTES = 128;
     private static final int FULL_MARGIN_DIVISOR = 16;
 
@@ -29,7 +34,7 @@ final class HeapBlocks {
     /** Reading the size from the cache would take its lock, for which a network thread must not wait. */
     private final AtomicLong sizeBytes = new AtomicLong();
 
-    private final Cache<BlockKey, ByteString> blocks;
+    private final Cache<Key, ByteString> blocks;
 
     /** It takes at most half of {@code cacheCapacityBytes}. */
     HeapBlocks(long cacheCapacityBytes) {
@@ -39,7 +44,7 @@ final class HeapBlocks {
                 MemoryUse.LOOKUP_BLOCKS,
                 Caffeine.newBuilder()
                         .maximumWeight(capacityBytes)
-                        .weigher((BlockKey _, ByteString block) -> OVERHEAD_BYTES + block.size())
+                        .weigher((Key _, ByteString block) -> OVERHEAD_BYTES + block.size())
                         .removalListener((_, block, _) -> sizeBytes.addAndGet(
                                 -Objects.requireNonNull(block).size()))
                         .executor(Runnable::run)
@@ -47,12 +52,12 @@ final class HeapBlocks {
     }
 
     @Nullable
-    ByteString findBlock(BlockKey key) {
+    ByteString findBlock(Key key) {
         return blocks.getIfPresent(key);
     }
 
     /** A full cache copies the block only at its second recent miss, and keeps it only if it is read more often than the one that it would replace. */
-    void offerBlock(BlockKey key, ByteString content) {
+    void offerBlock(Key key, ByteString content) {
         int hash = HashCommon.murmurHash3(key.hashCode());
         int slot = Math.floorMod(hash, recentMisses.length);
         if (recentMisses[slot] == hash || sizeBytes.get() < capacityBytes - capacityBytes / FULL_MARGIN_DIVISOR) {
@@ -68,7 +73,7 @@ final class HeapBlocks {
     }
 
     Set<String> listObjectKeys() {
-        return blocks.asMap().keySet().stream().map(BlockKey::objectKey).collect(Collectors.toSet());
+        return blocks.asMap().keySet().stream().map(Key::objectKey).collect(Collectors.toSet());
     }
 
     void evictObjects(Set<String> objectKeys) {

@@ -14,6 +14,7 @@ import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.page.PageAddress;
 import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -86,25 +87,41 @@ public final class ObjectTransfers {
     /** The caller verifies the content. Unless {@code kind} is a scan, a network thread may run the result's dependents. See {@link HedgedReads#startRead} for {@code waiter}. */
     CompletableFuture<List<ByteString>> startDownload(
             ObjectReference object, List<ByteRange> ranges, ReadKind kind, BooleanSupplier waiter) {
-        String key = object.getKey();
         long sizeBytes = ranges.stream().mapToLong(ByteRange::length).sum();
         statistics.recordFetch(ranges.size(), sizeBytes);
-        List<ObjectStore.Range> storeRanges =
-                Lists.transform(ranges, range -> new ObjectStore.Range(range.offset(), range.length()));
         Predicate<Consumer<@Nullable List<ByteString>>> tryStartAsync = callback -> kind != ReadKind.SCAN
                 && store instanceof AsyncRangeReader reader
-                && reader.tryStartRead(key, storeRanges, callback);
-        Supplier<List<ByteString>> read = () -> {
-            List<ByteString> contents =
-                    callStore(key, () -> store.getRanges(key, storeRanges)).orElseThrow(() -> createAbsentError(key));
-            if (contents.stream().mapToLong(ByteString::size).sum() != sizeBytes) {
-                throw new WharfException(
-                        SqlState.DATA_CORRUPTED,
-                        "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
-            }
-            return contents;
-        };
-        return hedgedReads.startRead(sizeBytes, tryStartAsync, read, waiter);
+                && reader.tryStartRead(object.getKey(), convertRanges(ranges), callback);
+        return hedgedReads.startRead(sizeBytes, tryStartAsync, () -> readRanges(object, ranges), waiter);
+    }
+
+    /** Returns the cancellable wait for the verified pages at {@code addresses}, with their checksums. */
+    Supplier<List<ByteString>> startPageDownload(List<PageAddress> addresses) {
+        long sizeBytes = addresses.stream().mapToLong(PageAddress::length).sum();
+        statistics.recordFetch(addresses.size(), sizeBytes);
+        PageDownload download = new PageDownload(addresses);
+        return startCancellableRead(() -> hedgedReads.startRead(
+                sizeBytes,
+                callback -> store instanceof AsyncRangeReader reader && download.tryStartReplicaReads(reader, callback),
+                () -> download.readMissingPages(this::readRanges),
+                ReadWaiters.getCurrentWaiter()));
+    }
+
+    private List<ByteString> readRanges(ObjectReference object, List<ByteRange> ranges) {
+        String key = object.getKey();
+        List<ByteString> contents = callStore(key, () -> store.getRanges(key, convertRanges(ranges)))
+                .orElseThrow(() -> createAbsentError(key));
+        if (contents.stream().mapToLong(ByteString::size).sum()
+                != ranges.stream().mapToLong(ByteRange::length).sum()) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED,
+                    "object %s has fewer than the expected %d bytes".formatted(key, object.getSizeBytes()));
+        }
+        return contents;
+    }
+
+    private static List<ObjectStore.Range> convertRanges(List<ByteRange> ranges) {
+        return Lists.transform(ranges, range -> new ObjectStore.Range(range.offset(), range.length()));
     }
 
     /** Like {@link Cancellation#callCancellably(Supplier)}, with the limit of {@link #startCancellableRead}. */

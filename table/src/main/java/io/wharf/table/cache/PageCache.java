@@ -1,31 +1,98 @@
 package io.wharf.table.cache;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.page.PageAddress;
 import io.wharf.table.page.PageChecksums;
 import io.wharf.table.page.PageReader;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Reads pages as ranges of the block cache. */
-public final class PageCache implements PageReader {
-    private final BlockCache blocks;
+/** Reads pages from the heap, from the blocks on the node's disk, or else from the store. See journal/page-reads.md. */
+final class PageCache implements PageReader {
+    private record PageKey(String objectKey, long offset, int length) implements HeapBlocks.Key {
+        PageKey(PageAddress address) {
+            this(address.object().getKey(), address.offset(), address.length());
+        }
+    }
 
-    public PageCache(BlockCache blocks) {
-        this.blocks = blocks;
+    private final ObjectTransfers transfers;
+    private final BlockDirectory directory;
+    private final HeapBlocks heapBlocks;
+
+    PageCache(ObjectTransfers transfers, BlockDirectory directory, HeapBlocks heapBlocks) {
+        this.transfers = transfers;
+        this.directory = directory;
+        this.heapBlocks = heapBlocks;
     }
 
     @Override
     public Supplier<List<ByteBuffer>> startReads(List<PageAddress> addresses) {
-        List<Supplier<ByteBuffer>> reads =
-                addresses.stream().map(this::startRead).toList();
-        return () -> reads.stream().map(Supplier::get).toList();
+        List<@Nullable ByteString> cachedPages = new ArrayList<>(addresses.size());
+        List<PageAddress> missing = new ArrayList<>();
+        long sizeBytes = 0;
+        for (PageAddress address : addresses) {
+            ByteString page = findCachedPage(address);
+            cachedPages.add(page);
+            if (page == null) {
+                missing.add(address);
+            }
+            sizeBytes += address.length();
+        }
+        transfers.getStatistics().recordRead(sizeBytes);
+        Supplier<List<ByteString>> download = missing.isEmpty() ? List::of : transfers.startPageDownload(missing);
+        return () -> {
+            List<ByteString> fetchedPages = download.get();
+            List<ByteBuffer> contents = new ArrayList<>(cachedPages.size());
+            int rank = 0;
+            for (ByteString page : cachedPages) {
+                if (page == null) {
+                    page = fetchedPages.get(rank);
+                    heapBlocks.offerBlock(new PageKey(missing.get(rank++)), page);
+                }
+                // Decoders need a buffer with an accessible array.
+                contents.add(PageChecksums.sliceContent(ByteBuffer.wrap(page.toByteArray())));
+            }
+            return contents;
+        };
     }
 
-    private Supplier<ByteBuffer> startRead(PageAddress address) {
-        Supplier<List<ByteBuffer>> read =
-                blocks.startRead(address.object(), List.of(new ByteRange(address.offset(), address.length())));
-        return () -> PageChecksums.verifyPage(address, read.get().getFirst());
+    private @Nullable ByteString findCachedPage(PageAddress address) {
+        PageKey key = new PageKey(address);
+        ByteString page = heapBlocks.findBlock(key);
+        if (page == null) {
+            page = readFromDisk(address);
+            if (page != null) {
+                heapBlocks.offerBlock(key, page);
+            }
+        }
+        return page;
+    }
+
+    private @Nullable ByteString readFromDisk(PageAddress address) {
+        ByteRange range = new ByteRange(address.offset(), address.length());
+        BlockCache.checkRange(address.object(), range);
+        CachedObject cached = directory.findObject(address.object().getKey());
+        if (cached == null) {
+            return null;
+        }
+        BitSet blocks = Blocks.selectBlocks(List.of(range));
+        if (!cached.selectCachedBlocks(blocks).equals(blocks)) {
+            return null;
+        }
+        cached.recordUse(blocks, ReadKind.LOOKUP);
+        try {
+            ByteBuffer page = cached.getFile().readUnverifiedRange(range);
+            return PageChecksums.isIntact(address, page) ? UnsafeByteOperations.unsafeWrap(page) : null;
+        } catch (UncheckedIOException _) {
+            // The file was evicted, or the disk has failed.
+            return null;
+        }
     }
 }
