@@ -10,7 +10,10 @@ CREATE INDEX ON users (age DESC, "Name" NULLS FIRST, date DESC NULLS LAST);
 CREATE INDEX ON users (age, "Name", date);
 CREATE INDEX ON users (lower(email)) INCLUDE (age) WHERE age > 18;
 CREATE INDEX users_like ON users ("Name" varchar_pattern_ops);
-CREATE INDEX users_tags ON users USING gin (tags);
+CREATE INDEX users_tags ON users (tags);
+CREATE INDEX ON users USING gin (tags); -- refused
+CREATE INDEX ON users (age nosuch_ops);
+CREATE INDEX ON users (age text_pattern_ops);
 CREATE INDEX ON users USING nosuch (tags);
 CREATE INDEX ON users (age) WHERE nosuch > 1;
 CREATE INDEX ON users (age) INCLUDE (nosuch);

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * An index, which CREATE INDEX or a constraint declared.
  *
  * @param predicateSql the text of the WHERE condition, or null
- * @param columnIds every column that the keys, the included columns or the predicate read
+ * @param columnIds every column that the keys, the included columns, the predicate or {@code projection} read
+ * @param projection present if the method is {@link ProjectionDefinition#METHOD}
  */
 public record IndexDefinition(
         String name,
@@ -19,7 +20,8 @@ public record IndexDefinition(
         @Nullable String predicateSql,
         List<Integer> columnIds,
         Kind kind,
-        boolean nullsNotDistinct) {
+        boolean nullsNotDistinct,
+        @Nullable ProjectionDefinition projection) {
     public enum Kind {
         PLAIN,
         UNIQUE_INDEX,
@@ -35,7 +37,7 @@ public record IndexDefinition(
             List<Integer> includedColumnIds,
             @Nullable String predicateSql,
             List<Integer> columnIds) {
-        this(name, method, keys, includedColumnIds, predicateSql, columnIds, Kind.PLAIN, false);
+        this(name, method, keys, includedColumnIds, predicateSql, columnIds, Kind.PLAIN, false, null);
     }
 
     /** Returns the index of a constraint. */
@@ -44,12 +46,13 @@ public record IndexDefinition(
         return new IndexDefinition(
                 name,
                 "btree",
-                keyIds.stream().map(id -> new Key(id, null, "", false, false)).toList(),
+                keyIds.stream().map(id -> Key.createValue(id, null)).toList(),
                 includedIds,
                 null,
                 Stream.concat(keyIds.stream(), includedIds.stream()).distinct().toList(),
                 kind,
-                nullsNotDistinct);
+                nullsNotDistinct,
+                null);
     }
 
     public boolean isUnique() {
@@ -62,7 +65,40 @@ public record IndexDefinition(
             @Nullable String expressionSql,
             String operatorClass,
             boolean descending,
-            boolean nullsFirst) {}
+            boolean nullsFirst) {
+        /** Returns a key without options. */
+        public static Key createValue(int columnId, @Nullable String expressionSql) {
+            return new Key(columnId, expressionSql, "", false, false);
+        }
+
+        Key mapColumns(UnaryOperator<Integer> idMapper, UnaryOperator<String> sqlMapper) {
+            return expressionSql == null
+                    ? new Key(idMapper.apply(columnId), null, operatorClass, descending, nullsFirst)
+                    : new Key(columnId, sqlMapper.apply(expressionSql), operatorClass, descending, nullsFirst);
+        }
+    }
+
+    /** Returns the text of each expression, and of the predicate. */
+    public Stream<String> streamTexts() {
+        return Stream.of(
+                        keys.stream().flatMap(key -> Stream.ofNullable(key.expressionSql)),
+                        Stream.ofNullable(predicateSql),
+                        projection == null ? Stream.<String>empty() : projection.streamTexts())
+                .flatMap(texts -> texts);
+    }
+
+    public IndexDefinition withProjection(ProjectionDefinition newProjection, List<Integer> newColumnIds) {
+        return new IndexDefinition(
+                name,
+                method,
+                keys,
+                includedColumnIds,
+                predicateSql,
+                newColumnIds,
+                kind,
+                nullsNotDistinct,
+                newProjection);
+    }
 
     /** Returns whether a key is an expression, or there is a predicate. */
     public boolean hasExpressions() {
@@ -71,7 +107,7 @@ public record IndexDefinition(
 
     public IndexDefinition withName(String newName) {
         return new IndexDefinition(
-                newName, method, keys, includedColumnIds, predicateSql, columnIds, kind, nullsNotDistinct);
+                newName, method, keys, includedColumnIds, predicateSql, columnIds, kind, nullsNotDistinct, projection);
     }
 
     /** Returns this index with {@code idMapper} applied to each column id, and {@code sqlMapper} to each text. */
@@ -79,25 +115,12 @@ public record IndexDefinition(
         return new IndexDefinition(
                 name,
                 method,
-                keys.stream()
-                        .map(key -> key.expressionSql == null
-                                ? new Key(
-                                        idMapper.apply(key.columnId),
-                                        null,
-                                        key.operatorClass,
-                                        key.descending,
-                                        key.nullsFirst)
-                                : new Key(
-                                        key.columnId,
-                                        sqlMapper.apply(key.expressionSql),
-                                        key.operatorClass,
-                                        key.descending,
-                                        key.nullsFirst))
-                        .toList(),
+                keys.stream().map(key -> key.mapColumns(idMapper, sqlMapper)).toList(),
                 includedColumnIds.stream().map(idMapper).toList(),
                 predicateSql == null ? null : sqlMapper.apply(predicateSql),
                 columnIds.stream().map(idMapper).toList(),
                 kind,
-                nullsNotDistinct);
+                nullsNotDistinct,
+                projection == null ? null : projection.mapColumns(idMapper, sqlMapper));
     }
 }

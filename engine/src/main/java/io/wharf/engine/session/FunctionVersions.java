@@ -5,6 +5,7 @@ import com.google.common.collect.Streams;
 import io.wharf.data.AccessList;
 import io.wharf.data.CheckConstraint;
 import io.wharf.data.FunctionDefinition;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.ObjectReferences;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.RowPolicy;
@@ -74,10 +75,7 @@ final class FunctionVersions {
             case TableDefinition table ->
                 Streams.concat(
                         table.checks().stream().map(CheckConstraint::sql),
-                        table.indexes().stream().flatMap(index -> Stream.ofNullable(index.predicateSql())),
-                        table.indexes().stream()
-                                .flatMap(index -> index.keys().stream())
-                                .flatMap(key -> Stream.ofNullable(key.expressionSql())));
+                        table.indexes().stream().flatMap(IndexDefinition::streamTexts));
         };
         return Stream.concat(
                 texts,

@@ -43,6 +43,10 @@ final class SchemaFeatures {
         if (relation instanceof TableDefinition table && !table.foreignKeys().isEmpty()) {
             features.add(FormatFeature.FOREIGN_KEYS);
         }
+        if (relation instanceof TableDefinition table
+                && table.indexes().stream().anyMatch(index -> index.projection() != null)) {
+            features.add(FormatFeature.PROJECTIONS);
+        }
         if (ObjectReferences.streamColumns(relation)
                 .anyMatch(column -> Objects.requireNonNullElse(column.type().elementType(), column.type())
                         .kind()

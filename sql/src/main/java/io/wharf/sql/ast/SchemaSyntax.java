@@ -234,8 +234,20 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             List<Identifier> includedNames,
             @Nullable SourceExpression predicate,
             boolean unique,
-            boolean nullsNotDistinct)
+            boolean nullsNotDistinct,
+            ProjectionOptions options)
             implements SchemaSyntax {}
+
+    /** An option that the statement omits is null. The offsets of the expressions refer to the text of their option. */
+    record ProjectionOptions(
+            @Nullable List<List<SourceExpression>> groupings,
+            @Nullable List<ProjectionMeasure> measures) {}
+
+    /** {@code argument} is null for {@code count(*)}. */
+    record ProjectionMeasure(
+            String function,
+            @Nullable SourceExpression argument,
+            @Nullable SourceExpression filter) {}
 
     record RenameIndex(QualifiedName name, boolean ifExists, String newName) implements SchemaSyntax {}
 

@@ -234,6 +234,7 @@ final class AlterBinder {
             }
         }
         TableDefinition altered = builder.build();
+        ProjectionBinder.checkProjections(context, altered);
         rewrite = typeChanges.findRewrite(altered);
         if (rewrite != null) {
             changes.add(new SchemaChange.TruncateTable(table.id()));

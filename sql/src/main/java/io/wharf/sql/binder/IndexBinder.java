@@ -5,6 +5,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
+import io.wharf.data.ProjectionDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -20,7 +21,6 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.system.IndexColumns;
 import io.wharf.sql.system.ObjectNames;
-import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -77,15 +77,7 @@ final class IndexBinder {
     }
 
     private IndexDefinition defineIndex(TableDefinition table, SchemaSyntax.CreateIndex create) {
-        if (!SystemCatalog.INDEX_METHOD_OIDS.containsKey(create.method())) {
-            throw new WharfException(
-                    SqlState.UNDEFINED_OBJECT, "access method \"" + create.method() + "\" does not exist");
-        }
-        if (create.unique() && !create.method().equals("btree")) {
-            throw new WharfException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "access method \"" + create.method() + "\" does not support unique indexes");
-        }
+        IndexMethods.checkMethod(create.method(), create.unique());
         List<Symbol> symbols = context.createSymbols(table.getColumnTypes());
         ExpressionBinder binder = createExpressionBinder(context, table, Field.referenceSymbols(symbols));
         Function<Symbol, Integer> getColumnId =
@@ -95,6 +87,8 @@ final class IndexBinder {
         for (SchemaSyntax.IndexKey key : create.keys()) {
             context.getZonedLiterals().startRecording();
             expressions.add(binder.bindTyped(key.value().expression()));
+            IndexMethods.checkOperatorClass(
+                    key.operatorClass(), create.method(), expressions.getLast().type());
             String sql = getStoredText(table, key.value(), expressions.getLast(), create.unique());
             Integer columnId = expressions.getLast() instanceof Expression.Column column
                     ? getColumnId.apply(column.symbol())
@@ -129,7 +123,8 @@ final class IndexBinder {
                 predicateSql,
                 Stream.concat(readIds, includedIds.stream()).distinct().toList(),
                 create.unique() ? IndexDefinition.Kind.UNIQUE_INDEX : IndexDefinition.Kind.PLAIN,
-                create.nullsNotDistinct());
+                create.nullsNotDistinct(),
+                null);
         ZoneId sessionZone = context.getEnvironment().timeZone();
         if (create.unique() && IndexZones.hasOverriddenConstant(expressions, sessionZone)) {
             IndexZones.requirePinned(
@@ -137,7 +132,9 @@ final class IndexBinder {
                     BoundIndex.bindIndex(context, table, index, Field.referenceSymbols(symbols)),
                     sessionZone);
         }
-        return index;
+        return create.method().equals(ProjectionDefinition.METHOD)
+                ? new ProjectionBinder(context, table, index).bindOptions(create.options())
+                : index;
     }
 
     private String getStoredText(

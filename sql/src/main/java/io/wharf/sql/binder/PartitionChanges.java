@@ -148,13 +148,16 @@ final class PartitionChanges {
         if (!partition.foreignKeys().isEmpty()
                 || !partition.identities().isEmpty()
                 || !parentRules.containsAll(describeRules(partition))) {
-            throw WharfException.createUnsupported("a constraint or default of a partition that its table lacks");
+            throw WharfException.createUnsupported(
+                    "a constraint, default or projection of a partition that its table lacks");
         }
     }
 
     private static List<Object> describeRules(TableDefinition table) {
         return Streams.<Object>concat(
-                        streamUniqueKeys(table)
+                        Stream.concat(
+                                        streamUniqueKeys(table),
+                                        table.indexes().stream().filter(index -> index.projection() != null))
                                 .map(index -> index.withName("")
                                         .mapColumns(
                                                 id -> id == 0

@@ -1,5 +1,6 @@
 package io.wharf.sql.parser;
 
+import io.wharf.data.ProjectionDefinition;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.Identifier;
 import io.wharf.sql.ast.QualifiedName;
@@ -27,6 +28,9 @@ final class IndexParser {
         List<Identifier> includedNames =
                 tokens.accept("include") ? tokens.parseParenthesizedList(tokens::parseIdentifier) : List.of();
         boolean nullsNotDistinct = parseNullsNotDistinct(tokens);
+        SchemaSyntax.ProjectionOptions options = method.equals(ProjectionDefinition.METHOD) && tokens.accept("with")
+                ? ProjectionOptionParser.parseOptions(tokens)
+                : new SchemaSyntax.ProjectionOptions(null, null);
         tokens.rejectFeature("this clause of CREATE INDEX", "with", "tablespace");
         return new SchemaSyntax.CreateIndex(
                 name,
@@ -37,14 +41,15 @@ final class IndexParser {
                 includedNames,
                 tokens.accept("where") ? parseExpression() : null,
                 unique,
-                unique && nullsNotDistinct);
+                unique && nullsNotDistinct,
+                options);
     }
 
     static boolean parseNullsNotDistinct(TokenStream tokens) {
         return !tokens.accept("nulls", "distinct") && tokens.accept("nulls", "not", "distinct");
     }
 
-    private SchemaSyntax.SourceExpression parseExpression() {
+    SchemaSyntax.SourceExpression parseExpression() {
         int offset = tokens.getOffset();
         ExpressionSyntax expression = queries.getExpressionParser().parseExpression();
         return new SchemaSyntax.SourceExpression(expression, tokens.getTextSince(offset), offset);

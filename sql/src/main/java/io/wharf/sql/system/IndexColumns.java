@@ -2,6 +2,7 @@ package io.wharf.sql.system;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
+import io.wharf.data.ProjectionDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.ast.ColumnNames;
@@ -53,7 +54,24 @@ public record IndexColumns(TableDefinition table, IndexDefinition index) {
     /** Returns the part of CREATE INDEX from USING on. */
     String formatClauses() {
         return "USING " + index.method() + " " + formatKeys() + formatIncludedColumns() + formatNullTreatment()
-                + (index.predicateSql() == null ? "" : " WHERE (" + index.predicateSql() + ")");
+                + formatOptions() + (index.predicateSql() == null ? "" : " WHERE (" + index.predicateSql() + ")");
+    }
+
+    private String formatOptions() {
+        ProjectionDefinition projection = index.projection();
+        if (projection == null) {
+            return "";
+        }
+        String groupings = projection.groupings().stream()
+                .map(grouping -> grouping.stream().map(this::formatValue).collect(Collectors.joining(", ")))
+                .collect(Collectors.joining("; "));
+        String measures = projection.measures().stream()
+                .map(measure -> measure.function() + "("
+                        + (measure.argument() == null ? "*" : formatValue(measure.argument())) + ")"
+                        + (measure.filterSql() == null ? "" : " FILTER (WHERE " + measure.filterSql() + ")"))
+                .collect(Collectors.joining(", "));
+        return " WITH (groups='%s', measures='%s')"
+                .formatted(groupings.replace("'", "''"), measures.replace("'", "''"));
     }
 
     String formatUniqueConstraint() {

@@ -40,8 +40,21 @@ public final class SystemCatalog {
     public static final String TEMPORARY_SCHEMA_ALIAS = "pg_temp";
 
     /** The OIDs of the rows of {@code pg_am} that describe index methods. */
-    public static final Map<String, Long> INDEX_METHOD_OIDS =
-            Map.of("btree", 403L, "hash", 405L, "gist", 783L, "gin", 2742L, "brin", 3580L, "spgist", 4000L);
+    public static final Map<String, Long> INDEX_METHOD_OIDS = Map.of(
+            "btree",
+            403L,
+            "hash",
+            405L,
+            "gist",
+            783L,
+            "gin",
+            2742L,
+            "brin",
+            3580L,
+            "spgist",
+            4000L,
+            "projection",
+            9000L);
 
     /** A function that stands for {@code body}, a query in which {@code $1} is the first argument. */
     public record Macro(List<SqlType> parameterTypes, QuerySyntax body) {

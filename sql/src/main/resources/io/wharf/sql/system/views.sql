@@ -1,7 +1,8 @@
 -- The system views. An unqualified name is in pg_catalog.
 CREATE VIEW pg_am AS
 SELECT *, 0::oid AS amhandler FROM (VALUES (2::oid, 'heap'::name, 't'::"char"), (403, 'btree', 'i'), (405, 'hash', 'i'),
-    (783, 'gist', 'i'), (2742, 'gin', 'i'), (3580, 'brin', 'i'), (4000, 'spgist', 'i')) methods (oid, amname, amtype);
+    (783, 'gist', 'i'), (2742, 'gin', 'i'), (3580, 'brin', 'i'), (4000, 'spgist', 'i'),
+    (9000, 'projection', 'i')) methods (oid, amname, amtype);
 
 CREATE VIEW pg_collation AS
 SELECT oid, collname, 11::oid AS collnamespace, (SELECT min(typowner) FROM pg_type) AS collowner, -1 AS collencoding

@@ -7,7 +7,6 @@ import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
-import io.wharf.data.IndexDefinition;
 import io.wharf.data.Materialization;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
@@ -132,7 +131,7 @@ public final class DefinitionEncoding {
                             .toList(),
                     relation.getTable().hasKeyName() ? relation.getTable().getKeyName() : null,
                     relation.getTable().getIndexesList().stream()
-                            .map(DefinitionEncoding::decodeIndex)
+                            .map(IndexEncoding::decodeIndex)
                             .toList(),
                     Map.copyOf(relation.getCommentsMap()),
                     relation.getTable().getForeignKeysList().stream()
@@ -177,7 +176,7 @@ public final class DefinitionEncoding {
         }
         table.checks().forEach(check -> builder.addChecks(encodeCheck(check)));
         table.foreignKeys().forEach(key -> builder.addForeignKeys(ForeignKeyEncoding.encodeKey(key)));
-        table.indexes().forEach(index -> encodeIndex(index, builder.addIndexesBuilder()));
+        table.indexes().forEach(index -> IndexEncoding.encodeIndex(index, builder.addIndexesBuilder()));
         table.identities().forEach(identity -> encodeIdentity(identity, builder.addIdentitiesBuilder()));
     }
 
@@ -203,44 +202,6 @@ public final class DefinitionEncoding {
                 .setIncrement(identity.increment())
                 .setSourceTableId(identity.trusted() ? 0 : identity.sourceTableId())
                 .setTrustedSourceTableId(identity.trusted() ? identity.sourceTableId() : 0);
-    }
-
-    private static void encodeIndex(IndexDefinition index, RelationRecord.Index.Builder builder) {
-        builder.setName(index.name())
-                .setMethod(index.method())
-                .addAllIncludedColumnIds(index.includedColumnIds())
-                .addAllColumnIds(index.columnIds());
-        Optional.ofNullable(index.predicateSql()).ifPresent(builder::setPredicateSql);
-        if (index.isUnique()) {
-            builder.setKind(index.kind().name()).setNullsNotDistinct(index.nullsNotDistinct());
-        }
-        for (IndexDefinition.Key key : index.keys()) {
-            RelationRecord.IndexKey.Builder keyBuilder = builder.addKeysBuilder()
-                    .setColumnId(key.columnId())
-                    .setOperatorClass(key.operatorClass())
-                    .setDescending(key.descending())
-                    .setNullsFirst(key.nullsFirst());
-            Optional.ofNullable(key.expressionSql()).ifPresent(keyBuilder::setExpressionSql);
-        }
-    }
-
-    private static IndexDefinition decodeIndex(RelationRecord.Index index) {
-        return new IndexDefinition(
-                index.getName(),
-                index.getMethod(),
-                index.getKeysList().stream()
-                        .map(key -> new IndexDefinition.Key(
-                                key.getColumnId(),
-                                key.hasExpressionSql() ? key.getExpressionSql() : null,
-                                key.getOperatorClass(),
-                                key.getDescending(),
-                                key.getNullsFirst()))
-                        .toList(),
-                List.copyOf(index.getIncludedColumnIdsList()),
-                index.hasPredicateSql() ? index.getPredicateSql() : null,
-                List.copyOf(index.getColumnIdsList()),
-                index.hasKind() ? IndexDefinition.Kind.valueOf(index.getKind()) : IndexDefinition.Kind.PLAIN,
-                index.getNullsNotDistinct());
     }
 
     private static Identity decodeIdentity(RelationRecord.Identity identity) {

@@ -55,7 +55,7 @@ final class EntryEncoder {
                     : rows.gather(selectedIndexes, selectedIndexes.length);
             keys = program.computeKeys(rows);
         } catch (WharfException failure) {
-            if (!dependsOnRow(failure) && !mayDependOnSize(failure, end - start)) {
+            if (!IndexCompiler.dependsOnRow(failure) && !mayDependOnSize(failure, end - start)) {
                 throw failure;
             } else if (end - start == 1) {
                 consumer.acceptKey(start, KeySpan.FAILURES.start(), 1);
@@ -79,12 +79,6 @@ final class EntryEncoder {
                     && hasNull(keyVectors, row));
             consumer.acceptKey(start + selectedIndexes[row], writer.getBytes(), writer.getLength());
         }
-    }
-
-    private static boolean dependsOnRow(WharfException failure) {
-        return failure.getSqlState().isDataException()
-                || failure.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
-                || failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
     }
 
     /** The limit depends on this node's heap. A unique index must have the key of each row that another node has accepted. */

@@ -1,5 +1,6 @@
 package io.wharf.table.index;
 
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.SqlType;
@@ -23,6 +24,13 @@ public interface IndexCompiler {
         default int getEvaluatorVersion() {
             return 0;
         }
+    }
+
+    /** Returns whether {@code failure} of a program follows from the values of a row, and so occurs on every node. */
+    static boolean dependsOnRow(WharfException failure) {
+        return failure.getSqlState().isDataException()
+                || failure.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+                || failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
     }
 
     /** Returns empty if the text of {@code index} is not valid for {@code table}. */

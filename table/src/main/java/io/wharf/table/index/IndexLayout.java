@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * does not change them, and equal indexes share theirs. Immutable.
  */
 public final class IndexLayout {
-    /** Indexes of other methods are only declared. */
+    /** A projection has a layout of its own. Earlier releases declared indexes of other methods, which store nothing. */
     private static final Set<String> STORED_METHODS = Set.of("btree", "hash");
 
     private static final Supplier<Optional<IndexCompiler>> COMPILER =
@@ -49,10 +49,20 @@ public final class IndexLayout {
         id = Hashing.sha256()
                 .hashString(describeEntries(), StandardCharsets.UTF_8)
                 .asLong();
-        program = Suppliers.memoize(() -> (definition.hasExpressions()
-                        ? COMPILER.get().flatMap(compiler -> compiler.compileIndex(table, definition))
-                        : Optional.<IndexCompiler.Program>of(new ColumnProgram()))
+        program = Suppliers.memoize(() -> compileProgram(table, definition)
                 .filter(compiled -> compiled.getKeyTypes().stream().allMatch(KeyWriter::supportsType)));
+    }
+
+    /** Returns empty if the text of {@code index} is not valid for {@code table}, or cannot be evaluated. */
+    public static Optional<IndexCompiler.Program> compileProgram(TableDefinition table, IndexDefinition index) {
+        if (index.hasExpressions()) {
+            return COMPILER.get().flatMap(compiler -> compiler.compileIndex(table, index));
+        }
+        List<Integer> keyIds =
+                index.keys().stream().map(IndexDefinition.Key::columnId).toList();
+        return Optional.of(new ColumnProgram(
+                keyIds.stream().map(index.columnIds()::indexOf).toList(),
+                keyIds.stream().map(id -> table.getColumnById(id).type()).toList()));
     }
 
     /** Returns a layout for each stored index of {@code table}, the primary key first. Several may have one id. */
@@ -169,16 +179,10 @@ public final class IndexLayout {
     }
 
     /** The program of an index without expressions. */
-    private final class ColumnProgram implements IndexCompiler.Program {
-        private final List<Integer> keyIndexes = definition.keys().stream()
-                .map(key -> definition.columnIds().indexOf(key.columnId()))
-                .toList();
-
+    private record ColumnProgram(List<Integer> keyIndexes, List<SqlType> keyTypes) implements IndexCompiler.Program {
         @Override
         public List<SqlType> getKeyTypes() {
-            return keyIndexes.stream()
-                    .map(index -> inputColumns.get(index).type())
-                    .toList();
+            return keyTypes;
         }
 
         @Override
