@@ -8,6 +8,7 @@ import io.wharf.commit.replica.Replica;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.DatabaseState;
@@ -43,6 +44,7 @@ final class Committer {
     private final OutcomeArchive archive;
     private final NodeServices node;
     private final FileAnnouncer announcer;
+    private final ProjectionDeltas projectionDeltas = new ProjectionDeltas();
 
     /** The states passed to the rebaser, which may read their files and upload under their leases. */
     private final List<PinnedSnapshot> rebaseSnapshots = new ArrayList<>();
@@ -74,7 +76,7 @@ final class Committer {
         try {
             for (int round = 1; workspace.hasChanges(); round++) {
                 workspace = InlineExpansion.uploadLargeRows(workspace);
-                TransactionChanges changes = workspace.toChanges();
+                TransactionChanges changes = workspace.toChanges(projectionDeltas);
                 Changes.listWrittenTableIds(changes).forEach(replica::recordWrite);
                 if (reservationToken == 0 && announcer.startAnnouncement(changes)) {
                     workspace = catchUpLocally(workspace, rebaser, false);
@@ -125,7 +127,7 @@ final class Committer {
         long nextCheckNanos = System.nanoTime();
         while (workspace.hasChanges()) {
             workspace = InlineExpansion.uploadLargeRows(workspace);
-            TransactionChanges changes = workspace.toChanges();
+            TransactionChanges changes = workspace.toChanges(projectionDeltas);
             remainingRoundCount -= announcer.startAnnouncement(changes) ? 1 : 0;
             boolean isAnnounced;
             boolean isStale;

@@ -38,6 +38,10 @@ public final class EncodedVector {
         return decodedVector;
     }
 
+    ByteBuffer getBytes() {
+        return bytes.duplicate();
+    }
+
     LazyVector selectRange(int startIndex, int endIndex) {
         return new Range(this, startIndex, endIndex);
     }

@@ -18,9 +18,12 @@ public final class FormatVersions {
     public static final int TRANSACTION_CHANGES_WITHOUT_INDEXES = 3;
     public static final int CHECKPOINT_WITHOUT_INDEXES = 2;
 
-    // Only a commit or checkpoint with partial rows has the latest version.
-    public static final int LATEST_TRANSACTION_CHANGES = 5;
-    public static final int LATEST_CHECKPOINT = 4;
+    public static final int TRANSACTION_CHANGES_WITH_PARTIAL_ROWS = 5;
+    public static final int CHECKPOINT_WITH_PARTIAL_ROWS = 4;
+
+    // Only a commit or checkpoint that needs cluster format version 7 has the latest version.
+    public static final int LATEST_TRANSACTION_CHANGES = 6;
+    public static final int LATEST_CHECKPOINT = 5;
 
     private FormatVersions() {}
 

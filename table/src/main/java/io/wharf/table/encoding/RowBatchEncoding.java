@@ -89,6 +89,22 @@ public final class RowBatchEncoding {
                 readRowCount(bytes));
     }
 
+    /** Returns the batch of the columns at {@code columnIndexes}, without encoding them again. It shares no memory with {@code bytes}. */
+    public static ByteString copyColumns(ByteString bytes, List<SqlType> types, List<Integer> columnIndexes) {
+        List<EncodedVector> columns =
+                readColumns(bytes, types, Collections.max(columnIndexes) + 1, RowBatchEncoding::sliceVector);
+        List<ByteBuffer> slices = columnIndexes.stream()
+                .map(index -> columns.get(index).getBytes())
+                .toList();
+        ByteWriter writer = new ByteWriter(
+                32 + slices.stream().mapToInt(ByteBuffer::remaining).sum());
+        writer.writeByte(bytes.byteAt(0));
+        writer.writeVarint(readRowCount(bytes));
+        writer.writeVarint(slices.size());
+        slices.forEach(slice -> writer.reserveBytes(slice.remaining()).put(slice));
+        return writer.finishBytes();
+    }
+
     private static <T> List<T> readColumns(
             ByteString bytes, List<SqlType> types, int readCount, ColumnReader<T> columnReader) {
         ByteReader reader = createReader(bytes);

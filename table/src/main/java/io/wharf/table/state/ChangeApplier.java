@@ -19,9 +19,12 @@ import io.wharf.table.index.TableIndexes;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.PartialRowEncoding;
 import io.wharf.table.partial.RowResolver;
+import io.wharf.table.projection.state.ProjectionEdits;
+import io.wharf.table.projection.state.ProjectionWrites;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
@@ -39,18 +42,22 @@ public final class ChangeApplier {
     static DatabaseState applyChanges(DatabaseState original, TransactionChanges changes) {
         DatabaseState state = original.replaySchemaChanges(decodeSchemaChanges(changes));
         for (TableWrite write : changes.getWritesList()) {
-            state = state.withTable(applyWrite(state.getStorage(), state.getTableState(write.getTableId()), write));
+            state = state.withCommittedTable(
+                    applyWrite(state.getStorage(), state.getTableState(write.getTableId()), write));
         }
         for (IndexEdit edit : changes.getIndexEditsList()) {
             state = state.withTable(IndexEdits.applyEdit(state.getTableState(edit.getTableId()), edit));
         }
+        for (ProjectionEdit edit : changes.getProjectionEditsList()) {
+            state = state.withTable(ProjectionEdits.applyEdit(state.getTableState(edit.getTableId()), edit));
+        }
         for (Rewrite rewrite : changes.getRewritesList()) {
-            state = state.withTable(
+            state = state.withCommittedTable(
                     applyRewrite(state.getStorage(), state.getTableState(rewrite.getTableId()), rewrite));
         }
         for (long tableId : changes.getSealedTableIdsList()) {
             TableState table = state.findTableState(tableId);
-            state = table == null ? state : state.withTable(table.sealChunks());
+            state = table == null ? state : state.withCommittedTable(table.sealChunks());
         }
         for (long tableId : changes.getFinalizedTableIdsList()) {
             state = updateCounters(state, tableId, RowIdCounters::finalizePartialRows);
@@ -96,6 +103,18 @@ public final class ChangeApplier {
                 : result.flatMap(state -> state.deleteIds(RowIdSet.decodeSet(write.getDeletedRowIds())));
     }
 
+    /** Returns the number of rows that {@link #applyDeletes} deletes. */
+    static long countDeletedRows(TableStorage storage, TableWrite write) {
+        long rowCount = RowIdSet.decodeSet(write.getDeletedRowIds()).size();
+        RowIdSet restoredIds = RowIdSet.decodeSet(write.getRestoredRowIds());
+        for (ObjectReference file : write.getDeleteFilesList()) {
+            RowIdSet ids = storage.loadDeleteFile(file).getIds();
+            rowCount +=
+                    ids.size() - restoredIds.size() + restoredIds.subtract(ids).size();
+        }
+        return rowCount;
+    }
+
     private static TableState applyWrite(TableStorage storage, TableState original, TableWrite write) {
         TableState table = applyDeletes(storage, original.countChange(), write)
                 .orElseThrow(() -> new WharfException(
@@ -107,6 +126,7 @@ public final class ChangeApplier {
             table = table.withIndexes(
                     indexes.withRecentKeys(indexes.recentKeys().addWrite(write, table.getChangeCount())));
         }
+        table = table.withProjections(ProjectionWrites.applyDelta(table, write));
         table = write.hasSourceCounters() ? SharedIndexes.addSharedFiles(storage, table, write) : table;
         for (SegmentRecord file : write.getFilesList()) {
             if (file.getRowIds().isEmpty()) {

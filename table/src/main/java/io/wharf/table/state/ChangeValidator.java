@@ -11,7 +11,10 @@ import io.wharf.table.index.IndexEdits;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
+import io.wharf.table.projection.state.ProjectionEdits;
+import io.wharf.table.projection.state.ProjectionWrites;
 import io.wharf.table.proto.IndexEdit;
+import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -65,6 +68,11 @@ public final class ChangeValidator {
                 return new ChangeCheck.Conflict("concurrent change of the same index");
             }
         }
+        for (ProjectionEdit edit : changes.getProjectionEditsList()) {
+            if (!ProjectionEdits.isApplicable(altered.getTableState(edit.getTableId()), edit)) {
+                return new ChangeCheck.Conflict("concurrent change of the same projection");
+            }
+        }
         for (TableWrite write : changes.getWritesList()) {
             TableState committed = state.findTableState(write.getTableId());
             if (committed != null && committed.getCounters().fencesAnyVersion(write.getBaseVersionsList())) {
@@ -76,6 +84,10 @@ public final class ChangeValidator {
                 if (!(check instanceof ChangeCheck.Valid)) {
                     return check;
                 }
+            }
+            TableState table = altered.getTableState(write.getTableId());
+            if (!table.getProjections().isEmpty()) {
+                ProjectionWrites.checkDelta(table, write, ChangeApplier.countDeletedRows(state.getStorage(), write));
             }
         }
         return VALID;

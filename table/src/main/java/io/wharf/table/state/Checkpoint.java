@@ -23,6 +23,8 @@ import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.index.IndexChunks;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.PartialRowEncoding;
+import io.wharf.table.projection.state.ProjectionChunks;
+import io.wharf.table.projection.state.TableProjections;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.ObjectReference;
@@ -40,6 +42,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +121,7 @@ public final class Checkpoint {
                 chunksByTableId.put(definition.id(), chunks);
                 relation.setCounters(table.encodeCounters());
                 relation.addAllIndexes(IndexChunks.writeIndexes(table.getIndexes(), indexChunkStore));
+                relation.addAllProjections(ProjectionChunks.writeProjections(table.getProjections(), indexChunkStore));
                 if (relation.getIndexesCount() > 0 || table.getDefinition().hasUniqueIndex()) {
                     root.setFormatVersion(FormatVersions.CHECKPOINT);
                 }
@@ -126,6 +130,9 @@ public final class Checkpoint {
             }
         }
         if (chunksByTableId.values().stream().anyMatch(chunks -> chunks.table().usesPartialRows())) {
+            root.setFormatVersion(FormatVersions.CHECKPOINT_WITH_PARTIAL_ROWS);
+        }
+        if (root.getRelationsOrBuilderList().stream().anyMatch(relation -> relation.getProjectionsCount() > 0)) {
             root.setFormatVersion(FormatVersions.LATEST_CHECKPOINT);
         }
         return new Checkpoint(root.build(), chunksByTableId);
@@ -167,7 +174,7 @@ public final class Checkpoint {
         }
         for (List<Supplier<TableState>> group : Lists.partition(tableReads, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
             for (TableState table : storage.getIndexReaders().mapInParallel(group, Supplier::get)) {
-                state = state.withTable(table);
+                state = state.withCommittedTable(table);
             }
         }
         for (SchemaChange comment : Lists.transform(root.getCommentsList(), DefinitionEncoding::decodeComment)) {
@@ -185,6 +192,7 @@ public final class Checkpoint {
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
             chunks.addAll(relation.getChunksList());
             IndexChunks.visitChunks(relation.getIndexesList(), (_, chunk) -> chunks.add(chunk));
+            ProjectionChunks.visitChunks(relation.getProjectionsList(), (_, chunk) -> chunks.add(chunk));
         }
         return chunks;
     }
@@ -197,6 +205,7 @@ public final class Checkpoint {
         Map<ByteString, ObjectReference> objectsByHash = new HashMap<>();
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
             IndexChunks.visitChunks(relation.getIndexesList(), objectsByHash::put);
+            ProjectionChunks.visitChunks(relation.getProjectionsList(), objectsByHash::put);
             for (int index = 0; index < relation.getChunkHashesCount(); index++) {
                 objectsByHash.put(relation.getChunkHashes(index), relation.getChunks(index));
             }
@@ -220,13 +229,16 @@ public final class Checkpoint {
                                 .runTask(
                                         TableChunks.COPY_COUNT * object.getSizeBytes(),
                                         () -> downloadChunk(storage, table, object, budget, chargedPages)));
+        Function<List<ObjectReference>, List<CheckpointChunk>> readChunks =
+                objects -> storage.getTransferWorkers().mapInParallel(objects, object -> readChunk(storage, object));
         List<IndexRecord> indexes = relation.getIndexesList().stream()
-                .map(index -> IndexChunks.readIndex(
-                        index,
-                        objects -> storage.getTransferWorkers()
-                                .mapInParallel(objects, object -> readChunk(storage, object))))
+                .map(index -> IndexChunks.readIndex(index, readChunks))
                 .toList();
+        TableProjections projections =
+                ProjectionChunks.readProjections(table.getProjections(), relation.getProjectionsList(), readChunks);
+        budget.addBytes(projections.computePendingBytes() + projections.computeMetadataBytes());
         return table.withIndexes(table.getIndexes().addContent(indexes, 0))
+                .withProjections(projections)
                 .withTree(SegmentTree.createTree(SegmentRealignment.removeOverlaps(
                         table, chunks.stream().flatMap(List::stream).toList())));
     }

@@ -14,6 +14,7 @@ import io.wharf.table.cache.NewFiles;
 import io.wharf.table.cache.PrefetchSelection;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.TableIndexes;
+import io.wharf.table.projection.state.TableProjections;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -74,7 +75,7 @@ public final class DatabaseState implements DatabaseSnapshot {
         return getTableState(tableId);
     }
 
-    /** Returns the decoded size of all tables' unflushed rows. */
+    /** Returns the decoded size of all tables' unflushed rows, plus the pending rows of their projections. */
     public long getTailBytes() {
         return sizes.tailBytes();
     }
@@ -107,7 +108,7 @@ public final class DatabaseState implements DatabaseSnapshot {
                     .map(chunk -> chunk.spillRows(getStorage(), table.getDefinition(), minChunkBytes))
                     .toList();
             if (!spilled.equals(chunks)) {
-                state = state.withTable(table.withTree(table.getTree().replaceSegments(spilled)));
+                state = state.withCommittedTable(table.withTree(table.getTree().replaceSegments(spilled)));
             }
         }
         return state;
@@ -116,6 +117,11 @@ public final class DatabaseState implements DatabaseSnapshot {
     private long computeIndexHeapBytes(long tableId) {
         TableState table = tables.get(tableId);
         return table == null ? 0 : table.getIndexes().computeHeapBytes();
+    }
+
+    private TableProjections getProjections(long tableId) {
+        TableState table = tables.get(tableId);
+        return table == null ? TableProjections.NONE : table.getProjections();
     }
 
     private SegmentTree getTree(long tableId) {
@@ -171,7 +177,7 @@ public final class DatabaseState implements DatabaseSnapshot {
         return retentions;
     }
 
-    /** Returns the data files, key indexes and index parts that this state refers to. */
+    /** Returns the data files, key indexes, index parts and projection parts that this state refers to. */
     public List<ObjectReference> listObjects() {
         return listObjectsChangedFrom(createEmpty(getStorage(), scope.databasePrefix()));
     }
@@ -186,6 +192,7 @@ public final class DatabaseState implements DatabaseSnapshot {
             TableState otherTable = other.tables.get(tableId);
             objects.addAll(table.getIndexes()
                     .listObjectsChangedFrom(otherTable == null ? TableIndexes.NONE : otherTable.getIndexes()));
+            objects.addAll(table.getProjections().listObjectsChangedFrom(other.getProjections(tableId)));
             for (TableSegment segment :
                     table.getTree().subtractTree(otherTable == null ? SegmentTree.EMPTY : otherTable.getTree())) {
                 if (segment.getRows() instanceof StoredFile file) {
@@ -271,7 +278,13 @@ public final class DatabaseState implements DatabaseSnapshot {
                 catalog,
                 tables.plus(tableId, table),
                 sizes.replaceTree(getTree(tableId), table.getTree())
+                        .replaceProjections(getProjections(tableId), table.getProjections())
                         .addMetadataBytes(table.getIndexes().computeHeapBytes() - computeIndexHeapBytes(tableId)));
+    }
+
+    /** Like {@link #withTable}, for a table whose projections describe its rows. */
+    DatabaseState withCommittedTable(TableState table) {
+        return withTable(table.withProjections(table.getProjections().withAnchor(table.getTree())));
     }
 
     /** Applies committed {@code changes}. It skips the checks of dependencies, because the release that accepted them may have had fewer. */
@@ -279,6 +292,9 @@ public final class DatabaseState implements DatabaseSnapshot {
         DatabaseState state = this;
         for (SchemaChange change : changes) {
             state = state.withCatalog(state.catalog.applyChange(change)).applyToTables(change);
+            if (change instanceof SchemaChange.AlterRelation(TableDefinition table)) {
+                state = state.withCommittedTable(state.getTableState(table.id()));
+            }
         }
         return state;
     }
@@ -316,6 +332,7 @@ public final class DatabaseState implements DatabaseSnapshot {
                         catalog,
                         tables.minus(relationId),
                         sizes.replaceTree(getTree(relationId), SegmentTree.EMPTY)
+                                .replaceProjections(getProjections(relationId), TableProjections.NONE)
                                 .addMetadataBytes(-computeIndexHeapBytes(relationId)));
             default -> this;
         };
@@ -330,9 +347,11 @@ public final class DatabaseState implements DatabaseSnapshot {
                         + (table.getCounters().nextPartialId() - RowIdSpace.PARTIAL.firstId);
     }
 
-    /** Returns the decoded size of the unflushed rows of one table, or 0 if there is no such table. */
+    /** Returns the share of one table in {@link #getTailBytes()}, or 0 if there is no such table. */
     public long getTailBytes(long tableId) {
         TableState table = tables.get(tableId);
-        return table == null ? 0 : table.getTree().getMemoryBytes();
+        return table == null
+                ? 0
+                : table.getTree().getMemoryBytes() + table.getProjections().computePendingBytes();
     }
 }

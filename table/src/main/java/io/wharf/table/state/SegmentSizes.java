@@ -1,5 +1,6 @@
 package io.wharf.table.state;
 
+import io.wharf.table.projection.state.TableProjections;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -31,6 +32,16 @@ record SegmentSizes(long tailBytes, long tailHeapBytes, long metadataBytes, PMap
             }
         }
         return sizes;
+    }
+
+    /** Pending rows count as a part of the tail, so that its limits bound them too. */
+    SegmentSizes replaceProjections(TableProjections oldProjections, TableProjections newProjections) {
+        if (oldProjections.equals(newProjections)) {
+            return this;
+        }
+        long addedBytes = newProjections.computePendingBytes() - oldProjections.computePendingBytes();
+        return new SegmentSizes(tailBytes + addedBytes, tailHeapBytes + addedBytes, metadataBytes, maskCounts)
+                .addMetadataBytes(newProjections.computeMetadataBytes() - oldProjections.computeMetadataBytes());
     }
 
     SegmentSizes addMetadataBytes(long addedBytes) {

@@ -193,7 +193,7 @@ public final class SegmentTree {
     }
 
     /** Returns the segments that only one of the two trees has. */
-    List<TableSegment> listDifferences(SegmentTree other) {
+    public List<TableSegment> listDifferences(SegmentTree other) {
         List<TableSegment> segments = subtractTree(other);
         segments.addAll(other.subtractTree(this));
         return segments;

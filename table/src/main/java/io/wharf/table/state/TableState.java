@@ -20,6 +20,7 @@ import io.wharf.table.index.TableIndexes;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.partial.PartialRow;
+import io.wharf.table.projection.state.TableProjections;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.TableCounters;
 import java.util.AbstractList;
@@ -37,6 +38,7 @@ public final class TableState implements TableSnapshot {
     private final SegmentTree segments;
     private final RowIdCounters counters;
     private final TableIndexes indexes;
+    private final TableProjections projections;
 
     /** Grows with every commit that may change what a query reads; a rewrite leaves it as it is. */
     private final long changeCount;
@@ -48,7 +50,13 @@ public final class TableState implements TableSnapshot {
     }
 
     private TableState(
-            Schema schema, SegmentTree segments, RowIdCounters counters, long changeCount, TableIndexes indexes) {
+            Schema schema,
+            SegmentTree segments,
+            RowIdCounters counters,
+            long changeCount,
+            TableIndexes indexes,
+            TableProjections projections) {
+        this.projections = projections;
         this.schema = schema;
         this.indexes = indexes;
         this.segments = segments;
@@ -62,7 +70,8 @@ public final class TableState implements TableSnapshot {
                 SegmentTree.EMPTY,
                 RowIdCounters.INITIAL,
                 0,
-                TableIndexes.NONE.adaptToDefinition(definition));
+                TableIndexes.NONE.adaptToDefinition(definition),
+                TableProjections.NONE.adaptToDefinition(definition, SegmentTree.EMPTY));
     }
 
     public static RowIdCounters decodeCounters(TableCounters stored) {
@@ -238,7 +247,7 @@ public final class TableState implements TableSnapshot {
     }
 
     public TableState withTree(SegmentTree newSegments) {
-        return new TableState(schema, newSegments, counters, changeCount, indexes);
+        return new TableState(schema, newSegments, counters, changeCount, indexes, projections);
     }
 
     public TableIndexes getIndexes() {
@@ -246,16 +255,27 @@ public final class TableState implements TableSnapshot {
     }
 
     public TableState withIndexes(TableIndexes newIndexes) {
-        return new TableState(schema, segments, counters, changeCount, newIndexes);
+        return new TableState(schema, segments, counters, changeCount, newIndexes, projections);
+    }
+
+    public TableProjections getProjections() {
+        return projections;
+    }
+
+    public TableState withProjections(TableProjections newProjections) {
+        return newProjections.equals(projections)
+                ? this
+                : new TableState(schema, segments, counters, changeCount, indexes, newProjections);
     }
 
     /** Returns this table without rows. Its counters continue. */
     public TableState removeAllRows() {
-        return new TableState(schema, SegmentTree.EMPTY, counters, changeCount, indexes.clearContent());
+        return new TableState(
+                schema, SegmentTree.EMPTY, counters, changeCount, indexes.clearContent(), projections.clearContent());
     }
 
     public TableState withCounters(RowIdCounters newCounters, long newChangeCount) {
-        return new TableState(schema, segments, newCounters, newChangeCount, indexes);
+        return new TableState(schema, segments, newCounters, newChangeCount, indexes, projections);
     }
 
     public TableState countChange() {
@@ -293,7 +313,8 @@ public final class TableState implements TableSnapshot {
                 segments.putSegment(appended),
                 counters.advanceCounter(space, rows.rowCount()),
                 changeCount,
-                indexes);
+                indexes,
+                projections);
     }
 
     /** Like {@link #appendRows}. Each of {@code rows} stores its key. */
@@ -318,7 +339,8 @@ public final class TableState implements TableSnapshot {
                 segments.putSegment(appended),
                 counters.advanceCounter(space, rows.size()),
                 changeCount,
-                indexes);
+                indexes,
+                projections);
     }
 
     /** Appends a file, whose rows get the next ids of {@code space}. A commit moves its runs to the indexes. */
@@ -333,7 +355,8 @@ public final class TableState implements TableSnapshot {
                 segments.putSegment(appended),
                 counters.advanceCounter(space, file.getRowCount()),
                 changeCount,
-                movesRuns ? indexes.addContent(file.getIndexesList(), rowIds.getFirstId()) : indexes);
+                movesRuns ? indexes.addContent(file.getIndexesList(), rowIds.getFirstId()) : indexes,
+                projections);
     }
 
     /** Deletes the rows with {@code ids}, or returns empty if one of them is not live. */
@@ -409,7 +432,13 @@ public final class TableState implements TableSnapshot {
             reindexed.replaceAll(segment -> segment.withRows(segment.getRows().withKeyColumns(altered.keyColumns)));
             tree = tree.replaceSegments(reindexed);
         }
-        return new TableState(altered, tree, counters, changeCount + 1, indexes.adaptToDefinition(definition));
+        return new TableState(
+                altered,
+                tree,
+                counters,
+                changeCount + 1,
+                indexes.adaptToDefinition(definition),
+                projections.adaptToDefinition(definition, tree));
     }
 
     private void checkTypesWiden(TableDefinition altered) {

@@ -44,7 +44,8 @@ public final class TableSubsets {
         return ((DatabaseState) snapshot)
                 .withTable(TableState.createEmpty(table.getDefinition().withId(scanId))
                         .withTree(table.getTree())
-                        .withIndexes(table.getIndexes()));
+                        .withIndexes(table.getIndexes())
+                        .withProjections(table.getProjections()));
     }
 
     /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved, but row ids are not. */

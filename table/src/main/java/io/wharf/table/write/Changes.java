@@ -12,6 +12,8 @@ import io.wharf.table.index.IndexBuild;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.partial.BaseFiles;
+import io.wharf.table.projection.state.ProjectionEdits;
+import io.wharf.table.projection.state.ProjectionWrites;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.RelationRecord;
@@ -144,11 +146,16 @@ public final class Changes {
                 }
             }
             objects.addAll(write.getDeleteFilesList());
+            objects.addAll(
+                    ProjectionWrites.listObjects(write.getProjectionDelta().getUploadsList()));
             if (includesShared) {
+                objects.addAll(
+                        ProjectionWrites.listObjects(write.getProjectionDelta().getSharedList()));
                 objects.addAll(TableIndexes.listObjects(write.getSourceIndexesList()));
                 write.getFilesList().forEach(file -> BaseFiles.addObjects(file.getFile(), objects));
             }
         }
+        changes.getProjectionEditsList().forEach(edit -> objects.addAll(ProjectionEdits.listObjects(edit)));
         for (IndexEdit edit : changes.getIndexEditsList()) {
             objects.addAll(TableIndexes.listObjects(List.of(edit.getAdditions())));
         }
@@ -225,11 +232,27 @@ public final class Changes {
                     || write.getFilesList().stream()
                             .anyMatch(file -> file.getFile().getIndexesCount() > 0);
         }
-        if (hasPartialRows(changes)) {
+        if (hasProjections(changes)) {
             return changes.setFormatVersion(FormatVersions.LATEST_TRANSACTION_CHANGES)
                     .build();
         }
+        if (hasPartialRows(changes)) {
+            return changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES_WITH_PARTIAL_ROWS)
+                    .build();
+        }
         return (hasIndexes ? changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES) : changes).build();
+    }
+
+    private static boolean hasProjections(TransactionChanges.Builder changes) {
+        boolean hasProjections = changes.getProjectionEditsCount() > 0;
+        for (TableWrite write : changes.getWritesList()) {
+            hasProjections |= write.hasProjectionDelta();
+        }
+        for (SchemaChangeRecord change : changes.getSchemaChangesList()) {
+            hasProjections |= (change.hasCreateRelation() ? change.getCreateRelation() : change.getAlterRelation())
+                    .getTable().getIndexesList().stream().anyMatch(RelationRecord.Index::hasProjection);
+        }
+        return hasProjections;
     }
 
     private static boolean hasPartialRows(TransactionChanges.Builder changes) {

@@ -80,6 +80,7 @@ final class TableRebase {
 
         TableState merged = view.withTree(tree)
                 .withIndexes(view.getIndexes().rebaseOnto(newer.getIndexes()))
+                .withProjections(view.getProjections().rebaseOnto(newer))
                 .withCounters(
                         newer.getCounters()
                                 .withNextId(

@@ -26,6 +26,8 @@ import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.partial.BaseUsage;
+import io.wharf.table.projection.state.ProjectionDeltas;
+import io.wharf.table.projection.state.StagedWrite;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
@@ -37,6 +39,7 @@ import io.wharf.table.state.ChangeValidator;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.PersistentCatalog;
+import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.SequenceUses;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
@@ -397,8 +400,12 @@ public final class Workspace {
         return new TableWriter(this, view.getTableState(tableId), policy);
     }
 
-    /** Returns the commit, in time that does not depend on the size of the uploaded files. */
     public TransactionChanges toChanges() {
+        return toChanges(new ProjectionDeltas());
+    }
+
+    /** Returns the commit, in time that does not depend on the size of the uploaded files, once {@code deltas} has seen them. */
+    public TransactionChanges toChanges(ProjectionDeltas deltas) {
         TransactionChanges.Builder changes = encodePreconditions();
         guards.encodePartitions(base, changes);
         schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
@@ -408,9 +415,9 @@ public final class Workspace {
                                 change instanceof SchemaChange.SetComment || SequenceEncoding.usesSequences(change))) {
             changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
         }
-        stagedTables.forEach(
-                (tableId, staged) -> staged.encodeWrite(base.findTableState(tableId), view.getTableState(tableId))
-                        .ifPresent(changes::addWrites));
+        stagedTables.forEach((tableId, staged) -> staged.encodeWrite(
+                        base.findTableState(tableId), view.getTableState(tableId))
+                .ifPresent(write -> changes.addWrites(deltas.addDelta(write, describeWrite(tableId)))));
         for (long tableId : schemaChanges.isEmpty() ? Set.<Long>of() : stagedTables.keySet()) {
             TableIndexes indexes = view.getTableState(tableId).getIndexes();
             for (StoredIndex index : indexes.listUncommittedIndexes()) {
@@ -464,6 +471,18 @@ public final class Workspace {
         }
         createReferences().checkRebase(newer, newView);
         return new Workspace(scope, newer, newView, schemaChanges, stagedTables, guards);
+    }
+
+    StagedWrite describeWrite(long tableId) {
+        StagedTable staged = getStagedTable(tableId);
+        TableState table = view.getTableState(tableId);
+        return new StagedWrite(
+                base.getUploadScope(),
+                staged.replacesRows()
+                        ? SegmentTree.EMPTY
+                        : base.getTableState(tableId).getTree(),
+                table,
+                staged.deletes());
     }
 
     private ConcurrentReferences createReferences() {

@@ -1,0 +1,84 @@
+package io.wharf.table.projection.state;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.RowReader;
+import io.wharf.table.state.TableSegment;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Rows of one segment that a delta adds or removes.
+ *
+ * @param positions computes the {@code rowCount} ascending positions, which for all segments of a bulk write would not fit in memory
+ */
+record ChangedRows(TableSegment segment, boolean isAdded, int rowCount, Supplier<int[]> positions) {
+    /** From this share of a file's rows on, a scan is faster than reads by position. */
+    private static final int SCAN_DIVISOR = 16;
+
+    private static final int MAX_SLICE_ROW_COUNT = 1 << 16;
+    private static final int MAX_SLICE_BYTES = 4 << 20;
+
+    static ChangedRows selectPositions(TableSegment segment, boolean isAdded, int[] positions) {
+        return new ChangedRows(segment, isAdded, positions.length, () -> positions);
+    }
+
+    static ChangedRows addLiveRows(TableSegment segment) {
+        return new ChangedRows(
+                segment,
+                true,
+                segment.getLiveRowCount(),
+                () -> segment.streamLivePositions(0, segment.getRowCount()).toArray());
+    }
+
+    static long countRows(List<ChangedRows> changes) {
+        return changes.stream().mapToLong(ChangedRows::rowCount).sum();
+    }
+
+    long estimateSizeBytes(List<ColumnDefinition> columns) {
+        return rowCount * estimateRowBytes(columns);
+    }
+
+    /** Passes {@code columns} of the rows to {@code consumer}, in batches of bounded size. */
+    void forEachBatch(List<ColumnDefinition> columns, Consumer<RowBatch> consumer) {
+        if (rowCount < segment.getRowCount() / SCAN_DIVISOR) {
+            int[] selected = positions.get();
+            int sliceRowCount = Math.clamp(MAX_SLICE_BYTES / estimateRowBytes(columns), 1, MAX_SLICE_ROW_COUNT);
+            for (int start = 0; start < rowCount; start += sliceRowCount) {
+                consumer.accept(RowReader.readPositions(
+                        segment.asSegment().data(),
+                        columns,
+                        Arrays.copyOfRange(selected, start, Math.min(rowCount, start + sliceRowCount))));
+            }
+            return;
+        }
+        try (RowStream rows = scanRows(columns)) {
+            for (RowBatch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+                consumer.accept(batch);
+            }
+        }
+    }
+
+    private RowStream scanRows(List<ColumnDefinition> columns) {
+        if (rowCount == segment.getRowCount()) {
+            return segment.getRows().readColumns(columns);
+        }
+        BitSet selected = new BitSet(segment.getRowCount());
+        for (int position : positions.get()) {
+            selected.set(position);
+        }
+        return segment.readRows(columns, 0, selected::get);
+    }
+
+    private long estimateRowBytes(List<ColumnDefinition> columns) {
+        long rowBytes = 0;
+        for (ColumnDefinition column : columns) {
+            rowBytes += Long.BYTES + segment.asSegment().data().estimateLargeValueBytes(column);
+        }
+        return rowBytes;
+    }
+}

@@ -1,0 +1,58 @@
+package io.wharf.table.projection.state;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.table.projection.ProjectionLayout;
+import io.wharf.table.proto.ProjectionDelta;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.TableState;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The rows of {@code view} minus those of {@code base}, in the form of a commit. Any such delta can be corrected into that of another
+ * pair of trees, while the files of its own are pinned.
+ *
+ * @param stored has the uploaded and the shared runs, with their row counts
+ * @param inline the other rows, with {@code columns}
+ * @param deletes see {@link StagedWrite#deletes}
+ */
+record DerivedDelta(
+        List<ProjectionLayout> layouts,
+        List<ColumnDefinition> columns,
+        SegmentTree base,
+        SegmentTree view,
+        Object deletes,
+        ProjectionDelta stored,
+        InlineRows inline) {
+    /** Returns the delta between two equal versions of {@code table}. */
+    static DerivedDelta createEmpty(TableState table) {
+        List<ProjectionLayout> layouts = table.getProjections().listLayouts();
+        return new DerivedDelta(
+                layouts,
+                ProjectionWrites.listInputColumns(table.getDefinition(), layouts),
+                SegmentTree.EMPTY,
+                SegmentTree.EMPTY,
+                new Object(),
+                ProjectionDelta.getDefaultInstance(),
+                InlineRows.EMPTY);
+    }
+
+    DerivedDelta withTrees(SegmentTree newBase, SegmentTree newView, Object newDeletes) {
+        return new DerivedDelta(layouts, columns, newBase, newView, newDeletes, stored, inline);
+    }
+
+    DerivedDelta withContent(ProjectionDelta newStored, InlineRows newInline) {
+        return new DerivedDelta(layouts, columns, base, view, deletes, newStored, newInline);
+    }
+
+    /** Returns whether both deltas are for the same projections, and read the same values from any segment. */
+    boolean hasSameLayouts(DerivedDelta other) {
+        return layouts.size() == other.layouts.size()
+                && columns.size() == other.columns.size()
+                && IntStream.range(0, layouts.size())
+                        .allMatch(index -> layouts.get(index).getId()
+                                == other.layouts.get(index).getId())
+                && IntStream.range(0, columns.size())
+                        .allMatch(index -> columns.get(index).hasSameValues(other.columns.get(index)));
+    }
+}
