@@ -54,4 +54,39 @@ class UpdateCascadeTest extends EngineTestBase {
         assertThat(local.query("SELECT account_id, balance FROM items WHERE payer_id = account_id ORDER BY 1"))
                 .isEqualTo(readAccounts());
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4 - id", "id - 1", "id + 100"})
+    void followsBothChangesOfACompositeKey(String newKey) {
+        local.execute("""
+                CREATE TABLE depots (id int PRIMARY KEY, city text);
+                CREATE TABLE routes (origin int REFERENCES depots ON UPDATE CASCADE,
+                    destination int REFERENCES depots ON UPDATE CASCADE, PRIMARY KEY (origin, destination));
+                CREATE TABLE trips (origin int, destination int, day int, PRIMARY KEY (origin, destination, day),
+                    FOREIGN KEY (origin, destination) REFERENCES routes ON UPDATE CASCADE);
+                CREATE TABLE parcels (origin int, destination int, day int,
+                    FOREIGN KEY (origin, destination, day) REFERENCES trips ON UPDATE CASCADE);
+                INSERT INTO depots VALUES (1, 'Oslo'), (2, 'Rome'), (3, 'Bern');
+                INSERT INTO routes SELECT o.id, d.id FROM depots o, depots d;
+                INSERT INTO trips VALUES (1, 2, 1), (3, 1, 2);
+                INSERT INTO parcels TABLE trips""");
+        local.execute("UPDATE depots SET id = " + newKey);
+        assertThat(local.queryValue("""
+                        SELECT string_agg(o.city || '-' || d.city, ' ' ORDER BY day)
+                        FROM parcels JOIN depots o ON o.id = origin JOIN depots d ON d.id = destination""")).isEqualTo("Oslo-Rome Bern-Oslo");
+    }
+
+    @Test
+    void deletesAChildBeforeItUpdatesASharedColumn() {
+        local.execute("""
+                CREATE TABLE routes (origin int, destination int, PRIMARY KEY (origin, destination));
+                CREATE TABLE round_trips (origin int, destination int,
+                    FOREIGN KEY (origin, destination) REFERENCES routes ON UPDATE CASCADE ON DELETE CASCADE,
+                    FOREIGN KEY (destination, origin) REFERENCES routes ON UPDATE CASCADE ON DELETE CASCADE);
+                INSERT INTO routes VALUES (1, 2), (2, 1);
+                INSERT INTO round_trips VALUES (1, 2);
+                MERGE INTO routes USING (SELECT) s ON true
+                    WHEN MATCHED AND origin = 2 THEN DELETE WHEN MATCHED THEN UPDATE SET origin = 3""");
+        assertThat(local.query("TABLE round_trips")).isEmpty();
+    }
 }

@@ -18,8 +18,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,28 +33,29 @@ final class ChangedKeys {
     private final Write write;
     private final TableSnapshot table;
     private final List<TableReference> references;
+    private final List<ColumnDefinition> rowColumns;
     private final List<List<ColumnDefinition>> keys;
     private final ListMultimap<List<Integer>, RowBatch> deletionsByColumnIds = ArrayListMultimap.create();
     private final ListMultimap<List<Integer>, RowBatch> updatesByColumnIds = ArrayListMultimap.create();
 
-    private ChangedKeys(
-            Write write, TableSnapshot table, List<TableReference> references, List<List<ColumnDefinition>> otherKeys) {
-        this.keys = Stream.concat(references.stream().map(TableReference::getParentColumns), otherKeys.stream())
+    private ChangedKeys(Write write, DatabaseSnapshot snapshot, List<TableReference> references) {
+        this.rowColumns = MovedRows.listKeyColumns(write.table(), snapshot.getCatalog());
+        this.keys = Stream.concat(references.stream().map(TableReference::getParentColumns), Stream.of(rowColumns))
+                .filter(columns -> !columns.isEmpty())
                 .distinct()
                 .toList();
         this.write = write;
-        this.table = table;
+        this.table = snapshot.getTable(write.table().id());
         this.references = references;
     }
 
     /** Returns null unless {@code write} may update a key that has a referential action. */
     static @Nullable ChangedKeys createIfNeeded(Write write, DatabaseSnapshot snapshot) {
-        return createIfNeeded(write, snapshot, List.of());
+        return createIfNeeded(write, snapshot, false);
     }
 
-    /** The same, but it also records the changes of {@code otherKeys}, and is null only without any. */
-    static @Nullable ChangedKeys createIfNeeded(
-            Write write, DatabaseSnapshot snapshot, List<List<ColumnDefinition>> otherKeys) {
+    /** The same, but never null if {@code isRequired}. */
+    static @Nullable ChangedKeys createIfNeeded(Write write, DatabaseSnapshot snapshot, boolean isRequired) {
         List<TableReference> references = new ArrayList<>(0);
         for (TableReference reference :
                 snapshot.getCatalog().listReferences(write.table().id())) {
@@ -66,9 +68,7 @@ final class ChangedKeys {
                 references.add(reference);
             }
         }
-        return references.isEmpty() && otherKeys.isEmpty()
-                ? null
-                : new ChangedKeys(write, snapshot.getTable(write.table().id()), references, otherKeys);
+        return references.isEmpty() && !isRequired ? null : new ChangedKeys(write, snapshot, references);
     }
 
     private static boolean mayUpdateKey(Write write, List<Integer> columnIds) {
@@ -93,10 +93,20 @@ final class ChangedKeys {
         return updatesByColumnIds.get(reference.key().parentColumnIds());
     }
 
-    /** Passes the columns of each recorded key, and its updates as in {@link #getUpdatedKeys}. */
-    void forEachKey(BiConsumer<List<ColumnDefinition>, List<RowBatch>> consumer) {
-        keys.forEach(columns ->
-                consumer.accept(columns, updatesByColumnIds.get(Lists.transform(columns, ColumnDefinition::id))));
+    /** Returns the table's {@link MovedRows#listKeyColumns}. */
+    List<ColumnDefinition> getRowColumns() {
+        return rowColumns;
+    }
+
+    /** Each row has the old values of {@link #getRowColumns} and then the new ones. */
+    List<RowBatch> getUpdatedRows() {
+        return updatesByColumnIds.get(Lists.transform(rowColumns, ColumnDefinition::id));
+    }
+
+    Set<Integer> listReferencedColumnIds() {
+        return references.stream()
+                .flatMap(reference -> reference.key().parentColumnIds().stream())
+                .collect(Collectors.toSet());
     }
 
     /** {@code changes} are rows of {@link Write#changes} that take effect. */

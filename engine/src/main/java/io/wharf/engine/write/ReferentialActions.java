@@ -1,6 +1,7 @@
 package io.wharf.engine.write;
 
 import com.google.common.base.Suppliers;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ForeignKey;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableReference;
@@ -30,10 +31,13 @@ final class ReferentialActions {
     record AppliedWrite(
             Write write, @Nullable ChangedKeys changedKeys, DatabaseSnapshot before, DatabaseSnapshot after) {}
 
+    /** A write whose actions have not run. Before it, its table had moved values in {@code movedColumns}. */
+    private record PendingWrite(AppliedWrite applied, Set<ColumnDefinition> movedColumns) {}
+
     private final ReferenceChecker checker;
     private final WriteReservation reservation;
     private final OrphanChanges orphanChanges;
-    private final Queue<AppliedWrite> pendingWrites = new ArrayDeque<>();
+    private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
     private final MovedRows movedRows = new MovedRows();
     private Workspace workspace;
 
@@ -79,23 +83,18 @@ final class ReferentialActions {
         return false;
     }
 
-    private static boolean changesRows(ForeignKey.Action action) {
+    static boolean changesRows(ForeignKey.Action action) {
         return action != ForeignKey.Action.NO_ACTION && action != ForeignKey.Action.RESTRICT;
     }
 
     /** Returns the same workspace if no action changes a row and no key with an action is updated. */
     Workspace runActions(List<AppliedWrite> statementWrites) {
-        statementWrites.forEach(this::addWrite);
+        for (AppliedWrite applied : statementWrites) {
+            addWrite(applied, applied.changedKeys == null ? Set.of() : applied.changedKeys.listReferencedColumnIds());
+        }
         try {
-            for (AppliedWrite applied = pendingWrites.poll(); applied != null; applied = pendingWrites.poll()) {
-                long tableId = applied.write.table().id();
-                for (TableReference reference : applied.after.getCatalog().listReferences(tableId)) {
-                    if (reference.key().isEnforced()
-                            && reference.parent().id() == tableId
-                            && !checker.scope().isReplica()) {
-                        runReferenceActions(reference, applied);
-                    }
-                }
+            for (PendingWrite pending = pendingWrites.poll(); pending != null; pending = pendingWrites.poll()) {
+                runWriteActions(pending.applied, pending.movedColumns);
             }
             return workspace;
         } finally {
@@ -103,27 +102,42 @@ final class ReferentialActions {
         }
     }
 
-    private void addWrite(AppliedWrite applied) {
-        pendingWrites.add(applied);
+    private void addWrite(AppliedWrite applied, Set<Integer> movingColumnIds) {
+        long tableId = applied.write.table().id();
+        pendingWrites.add(new PendingWrite(applied, movedRows.listMovedColumns(tableId)));
         if (applied.changedKeys != null) {
-            movedRows.addKeys(applied.write.table().id(), applied.changedKeys);
+            movedRows.addChanges(tableId, applied.changedKeys, movingColumnIds);
         }
     }
 
-    private void runReferenceActions(TableReference reference, AppliedWrite applied) {
+    /** Deletes come first: a cascaded update of a shared column would separate a child from its deleted parent. */
+    private void runWriteActions(AppliedWrite applied, Set<ColumnDefinition> movedParentColumns) {
+        long tableId = applied.write.table().id();
+        List<TableReference> references = applied.after.getCatalog().listReferences(tableId).stream()
+                .filter(reference -> reference.key().isEnforced()
+                        && reference.parent().id() == tableId
+                        && !checker.scope().isReplica())
+                .toList();
         ChangedKeys changedKeys = applied.changedKeys;
-        if (changedKeys != null && changedKeys.coversReference(reference)) {
-            runAction(reference, false, changedKeys.getDeletedKeys(reference)::forEach);
-            runAction(reference, true, changedKeys.getUpdatedKeys(reference)::forEach);
-            recordRemovedKeys(reference, reference.key().onDelete(), changedKeys.getDeletedKeys(reference));
-            recordRemovedKeys(reference, reference.key().onUpdate(), changedKeys.getUpdatedKeys(reference));
-        } else if (applied.write.kind() == Write.Kind.DELETE || applied.write.kind() == Write.Kind.MERGE) {
-            runAction(
-                    reference,
-                    false,
-                    consumer -> ReferenceSnapshot.createSnapshot(applied.after, reference)
-                            .forEachRemovedKeyBatch(
-                                    ReferenceSnapshot.createSnapshot(applied.before, reference), consumer));
+        for (TableReference reference : references) {
+            if (changedKeys != null && changedKeys.coversReference(reference)) {
+                runAction(reference, false, movedParentColumns, changedKeys.getDeletedKeys(reference)::forEach);
+                recordRemovedKeys(reference, reference.key().onDelete(), changedKeys.getDeletedKeys(reference));
+            } else if (applied.write.kind() == Write.Kind.DELETE || applied.write.kind() == Write.Kind.MERGE) {
+                runAction(
+                        reference,
+                        false,
+                        movedParentColumns,
+                        consumer -> ReferenceSnapshot.createSnapshot(applied.after, reference)
+                                .forEachRemovedKeyBatch(
+                                        ReferenceSnapshot.createSnapshot(applied.before, reference), consumer));
+            }
+        }
+        for (TableReference reference : references) {
+            if (changedKeys != null && changedKeys.coversReference(reference)) {
+                runAction(reference, true, movedParentColumns, changedKeys.getUpdatedKeys(reference)::forEach);
+                recordRemovedKeys(reference, reference.key().onUpdate(), changedKeys.getUpdatedKeys(reference));
+            }
         }
     }
 
@@ -141,7 +155,11 @@ final class ReferentialActions {
                 keys.columns().subList(0, reference.key().columnIds().size()), keys.rowCount());
     }
 
-    private void runAction(TableReference reference, boolean isUpdate, Consumer<Consumer<RowBatch>> keySource) {
+    private void runAction(
+            TableReference reference,
+            boolean isUpdate,
+            Set<ColumnDefinition> movedParentColumns,
+            Consumer<Consumer<RowBatch>> keySource) {
         ForeignKey.Action action =
                 isUpdate ? reference.key().onUpdate() : reference.key().onDelete();
         if (action == ForeignKey.Action.RESTRICT) {
@@ -155,19 +173,24 @@ final class ReferentialActions {
                             workspace.getSnapshot(),
                             action));
         } else if (action != ForeignKey.Action.NO_ACTION) {
-            applyAction(reference, isUpdate, keySource);
+            applyAction(reference, isUpdate, movedParentColumns, keySource);
         }
     }
 
     /** All groups of keys are joined to the child as it was before the action, so that no row follows a second key. */
-    private void applyAction(TableReference reference, boolean isUpdate, Consumer<Consumer<RowBatch>> keySource) {
+    private void applyAction(
+            TableReference reference,
+            boolean isUpdate,
+            Set<ColumnDefinition> movedParentColumns,
+            Consumer<Consumer<RowBatch>> keySource) {
         DatabaseSnapshot before = workspace.getSnapshot();
         Supplier<Write> write =
                 Suppliers.memoize(() -> new ReferencePlans(before.getCatalog(), reference).createAction(isUpdate));
-        Supplier<Optional<ChangedKeys>> changedKeys =
-                Suppliers.memoize(() -> Optional.ofNullable(ChangedKeys.createIfNeeded(
-                        write.get(), before, isUpdate ? MovedRows.listSharedKeys(reference) : List.of())));
-        Supplier<UnaryOperator<RowBatch>> filter = Suppliers.memoize(() -> movedRows.createFilter(reference, before));
+        Supplier<Optional<ChangedKeys>> changedKeys = Suppliers.memoize(() -> Optional.ofNullable(
+                ChangedKeys.createIfNeeded(write.get(), before, movedRows.needsChanges(reference, isUpdate))));
+        boolean cascadesUpdate = isUpdate && reference.key().onUpdate() == ForeignKey.Action.CASCADE;
+        Supplier<UnaryOperator<RowBatch>> filter = Suppliers.memoize(
+                () -> movedRows.createFilter(reference, write.get(), cascadesUpdate, movedParentColumns, before));
         AtomicReference<@Nullable ChangeApplier> openApplier = new AtomicReference<>();
         try {
             ReferenceChecker.forEachKeyGroup(keySource, keys -> {
@@ -188,7 +211,8 @@ final class ReferentialActions {
             if (applier != null && applier.getRowCount() > 0) {
                 workspace = applier.finishChanges();
                 addWrite(
-                        new AppliedWrite(write.get(), changedKeys.get().orElse(null), before, workspace.getSnapshot()));
+                        new AppliedWrite(write.get(), changedKeys.get().orElse(null), before, workspace.getSnapshot()),
+                        cascadesUpdate ? Set.copyOf(reference.key().columnIds()) : Set.of());
             }
         } finally {
             Optional.ofNullable(openApplier.get()).ifPresent(ChangeApplier::close);
