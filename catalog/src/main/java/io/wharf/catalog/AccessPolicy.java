@@ -1,8 +1,6 @@
 package io.wharf.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
 import io.wharf.data.AccessList;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -34,8 +32,7 @@ public record AccessPolicy(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PendingPolicy pendingPolicy,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DatabaseSetting> unappliedSettings,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> recentChangeIds,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SessionDefault> sessionDefaults)
-        implements JsonObjects.Versioned {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SessionDefault> sessionDefaults) {
     public static final AccessPolicy EMPTY = new AccessPolicy(Map.of(), Map.of());
 
     private static final int MAX_RECENT_CHANGE_COUNT = 64;
@@ -103,19 +100,6 @@ public record AccessPolicy(
     public boolean listsAllChangesSince(AccessPolicy earlier) {
         return recentChangeIds.size() < MAX_RECENT_CHANGE_COUNT
                 || !Collections.disjoint(recentChangeIds, earlier.recentChangeIds);
-    }
-
-    @Override
-    public int getFormatVersion() {
-        if (roles.values().stream().anyMatch(Role::bypassesRowSecurity)) {
-            return FormatFeature.ROW_SECURITY.getFormatVersion();
-        }
-        if (!sessionDefaults.isEmpty()) {
-            return FormatFeature.SESSION_DEFAULTS.getFormatVersion();
-        }
-        return pendingPolicy == null
-                ? ClusterFormat.INITIAL_VERSION
-                : pendingPolicy.policy().getFormatVersion();
     }
 
     public AccessPolicy putDefault(SessionDefault newEntry) {

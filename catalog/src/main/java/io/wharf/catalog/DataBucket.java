@@ -1,7 +1,5 @@
 package io.wharf.catalog;
 
-import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
@@ -127,7 +125,6 @@ public final class DataBucket {
         }
         Connection configured = getConnection();
         Topology topology = catalog.readTopology();
-        new ClusterFormat(topology.formatVersion()).requireFeature(FormatFeature.DATA_BUCKET);
         List<String> nodeIds = topology.nodes().values().stream()
                 .filter(node -> node.isUp() || (node.mayBeRunning() && !ignoredNodeIds.contains(node.getNodeId())))
                 .filter(node -> !catalogObjects

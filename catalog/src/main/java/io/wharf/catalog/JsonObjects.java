@@ -31,7 +31,7 @@ import java.util.function.UnaryOperator;
  * {@code crc32c} covers the bytes before its field. Both are optional in stored objects.
  */
 public final class JsonObjects {
-    /** A value that may need a later {@link ClusterFormat} than the initial one. Earlier releases refuse it by its version. */
+    /** A value that may need a later {@link ClusterFormat} than that of the previous release, which refuses it by its version. */
     public interface Versioned {
         int getFormatVersion();
     }
@@ -105,7 +105,7 @@ public final class JsonObjects {
     public static ByteString encodeValue(Object value) {
         return encodeValue(
                 value,
-                value instanceof Versioned versioned ? versioned.getFormatVersion() : ClusterFormat.INITIAL_VERSION);
+                value instanceof Versioned versioned ? versioned.getFormatVersion() : ClusterFormat.PREVIOUS_VERSION);
     }
 
     /** The releases that do not support {@code formatVersion} refuse the result. */

@@ -3,7 +3,6 @@ package io.wharf.catalog;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.google.common.hash.Hashing;
 import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import java.nio.charset.StandardCharsets;
@@ -135,10 +134,7 @@ public record Topology(
     }
 
     /** Registers the next incarnation of a node, which takes every lease whose holder is not up. */
-    public Topology registerNode(NodeAddress declaredAddress, int processToken) {
-        NodeAddress address = formatVersion >= FormatFeature.COMPUTE_PLACEMENT.getFormatVersion()
-                ? declaredAddress
-                : declaredAddress.withZone("");
+    public Topology registerNode(NodeAddress address, int processToken) {
         NodeRecord previous = nodes.get(address.nodeId());
         int number = previous == null || previous.number() == 0 ? chooseNodeNumber() : previous.number();
         NodeRecord node = previous == null

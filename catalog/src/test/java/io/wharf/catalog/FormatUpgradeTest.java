@@ -2,6 +2,7 @@ package io.wharf.catalog;
 
 import static io.wharf.common.ClusterFormat.INITIAL_VERSION;
 import static io.wharf.common.ClusterFormat.LATEST_VERSION;
+import static io.wharf.common.ClusterFormat.PREVIOUS_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,15 +44,15 @@ class FormatUpgradeTest {
     }
 
     @Test
-    void addsNoFieldToTheTopologyUntilTheVersionIsRaised() {
+    void writesThePreviousVersionUntilTheVersionIsRaised() {
+        catalog.updateTopology(topology -> topology.withFormatVersion(PREVIOUS_VERSION));
         List.of("etl-0", "etl-1", "etl-2").forEach(nodeId -> startNode(nodeId, LATEST_VERSION));
-        assertThat(catalog.readTopology().formatVersion()).isEqualTo(INITIAL_VERSION);
+        assertThat(catalog.readTopology().formatVersion()).isEqualTo(PREVIOUS_VERSION);
         assertThat(List.of(
                         Catalog.TOPOLOGY_KEY,
                         store.listAllObjects("catalog/bases/").getFirst().key()))
-                .allSatisfy(key -> assertThat(readText(key))
-                        .startsWith("{\"formatVersion\":1,")
-                        .containsOnlyOnce("Version"));
+                .allSatisfy(
+                        key -> assertThat(readText(key)).startsWith("{\"formatVersion\":" + PREVIOUS_VERSION + ","));
 
         FormatUpgrade.raiseVersion(catalog, List.of(), Set.of());
         startNode("etl-3", LATEST_VERSION);
@@ -98,11 +99,11 @@ class FormatUpgradeTest {
     @Test
     void namesTheCommandThatAllowsAFeature() {
         ClusterFormat format = new ClusterFormat(INITIAL_VERSION);
-        assertThatThrownBy(() -> format.requireFeature(FormatFeature.DATA_BUCKET))
+        assertThatThrownBy(() -> format.requireFeature(FormatFeature.PROJECTIONS))
                 .hasMessageContaining("wharf cluster finalize-upgrade");
         format.raiseVersion(LATEST_VERSION);
         format.raiseVersion(INITIAL_VERSION);
-        assertThat(format.allowsFeature(FormatFeature.DATA_BUCKET)).isTrue();
+        assertThat(format.allowsFeature(FormatFeature.PROJECTIONS)).isTrue();
     }
 
     private void startNode(String nodeId, int supportedFormatVersion) {

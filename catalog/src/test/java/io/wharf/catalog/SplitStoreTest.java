@@ -185,9 +185,7 @@ class SplitStoreTest {
 
     @Test
     void movesNothingThatARunningNodeCouldNotRead() {
-        NodeRecord node = createCluster(ClusterFormat.INITIAL_VERSION);
-        assertThatThrownBy(() -> DataMover.moveData(store)).hasMessageContaining("finalize-upgrade");
-        catalog.updateTopology(topology -> topology.withFormatVersion(ClusterFormat.LATEST_VERSION));
+        NodeRecord node = createCluster(ClusterFormat.PREVIOUS_VERSION);
         assertThatThrownBy(() -> DataMover.moveData(store)).hasMessageContaining(node.getNodeId());
         store.bucket().attachToNewCluster();
         store.putObject(FILE_KEY, CONTENT);

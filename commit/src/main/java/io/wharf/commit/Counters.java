@@ -9,8 +9,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.PolicyPause;
 import io.wharf.commit.log.ManifestLog;
-import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
 import io.wharf.data.Generator;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
@@ -50,12 +48,7 @@ public final class Counters {
             long limit,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Reset reset) implements JsonObjects.Versioned {
-        @Override
-        public int getFormatVersion() {
-            return selectFormatVersion(reset);
-        }
-    }
+            Reset reset) {}
 
     /** Numbers below {@code limit} are reserved. {@code reservationId} makes a retry of the last update idempotent. */
     record StoredCounter(
@@ -63,12 +56,7 @@ public final class Counters {
             String reservationId,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Reset reset) implements JsonObjects.Versioned {
-        @Override
-        public int getFormatVersion() {
-            return selectFormatVersion(reset);
-        }
-    }
+            Reset reset) {}
 
     private static final StoredCounter ABSENT = new StoredCounter(0, "", null);
     private static final StoredBound NO_BOUND = new StoredBound(0, null);
@@ -179,10 +167,6 @@ public final class Counters {
 
     private static Reset selectOrigin(Generator generator, @Nullable Reset reset) {
         return reset != null ? reset : new Reset(0, new Generator.State(generator.restart(), false));
-    }
-
-    private static int selectFormatVersion(@Nullable Reset reset) {
-        return reset == null ? ClusterFormat.INITIAL_VERSION : FormatFeature.SEQUENCES.getFormatVersion();
     }
 
     /** Returns the ids of the counters that have a bound, but whose own object is missing. */

@@ -11,6 +11,9 @@ public final class ClusterFormat {
     /** The version of a cluster that has stored none. */
     public static final int INITIAL_VERSION = 1;
 
+    /** The version of the previous release, beside which this one can run. A node raises any lower version to it when it registers. */
+    public static final int PREVIOUS_VERSION = 6;
+
     /** The highest version that this release supports, and that of a new cluster. */
     public static final int LATEST_VERSION = 7;
 
@@ -49,17 +52,12 @@ public final class ClusterFormat {
 
     /** Throws 55000 unless {@code feature} may be written. */
     public void requireFeature(FormatFeature feature) {
-        requireVersion(feature.getDescription(), feature.getFormatVersion());
-    }
-
-    /** Throws 55000, with a message about {@code subject}, if the version is below {@code minVersion}. */
-    public void requireVersion(String subject, int minVersion) {
         int currentVersion = getVersion();
-        if (currentVersion < minVersion) {
+        if (currentVersion < feature.getFormatVersion()) {
             throw new WharfException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "%s needs cluster format version %d, but the cluster has version %d; upgrade all nodes, then run wharf cluster finalize-upgrade"
-                            .formatted(subject, minVersion, currentVersion));
+                            .formatted(feature.getDescription(), feature.getFormatVersion(), currentVersion));
         }
     }
 }

@@ -1,9 +1,6 @@
 package io.wharf.data;
 
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The values of the one-byte type {@code "char"}, which are strings. The byte 0 is the empty string and an ASCII byte is its
@@ -38,18 +35,6 @@ public final class InternalChars {
 
     public static String formatValue(String value) {
         return isHighByte(value) ? "\\%03o".formatted(getByte(value)) : value;
-    }
-
-    /** Returns whether {@code type} is {@code "char"} or an array of it. */
-    public static boolean isBaseTypeOf(SqlType type) {
-        return Objects.requireNonNullElse(type.elementType(), type).kind() == TypeKind.INTERNAL_CHAR;
-    }
-
-    /** {@code value} is a {@code "char"} or an array of them. */
-    public static boolean containsHighByte(@Nullable Object value) {
-        return value instanceof List<?> elements
-                ? elements.stream().anyMatch(InternalChars::containsHighByte)
-                : value instanceof String text && isHighByte(text);
     }
 
     private static boolean isHighByte(String value) {

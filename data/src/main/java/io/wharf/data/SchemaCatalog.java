@@ -80,15 +80,6 @@ public interface SchemaCatalog {
                         .orElse(null);
     }
 
-    /** Returns whether the domain of {@code column}, or a domain that it is based on, is NOT NULL. */
-    default boolean hasNotNullDomain(ColumnDefinition column) {
-        return column.domainId() != 0
-                && findRelation(column.domainId())
-                        .map(domain -> ((TypeDefinition) domain).base())
-                        .filter(base -> base.notNull() || hasNotNullDomain(base))
-                        .isPresent();
-    }
-
     /** Returns the partitions of the table {@code parentId}. */
     default List<TableDefinition> listPartitions(long parentId) {
         return Streams.stream(Iterables.filter(getRelations(), TableDefinition.class))

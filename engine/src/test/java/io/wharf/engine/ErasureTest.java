@@ -3,22 +3,16 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.engine.admission.SessionMemory;
-import io.wharf.engine.admission.WriteLimits;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -137,26 +131,6 @@ class ErasureTest extends EngineTestBase {
         assertThat(remote.queryValue("SELECT count(*) FROM people WHERE token = 'secret'"))
                 .isEqualTo("30001");
         assertThat(formatDefinition()).doesNotContain("secret");
-    }
-
-    @Test
-    void vacuumOfAWideTableNeedsTheFence(@TempDir Path directory) {
-        try (TestCluster oldCluster = new TestCluster(
-                directory,
-                WriteLimits.createDefault(),
-                SessionMemory.Limits.createDefault(),
-                null,
-                true,
-                FormatFeature.PARTIAL_ROWS.getFormatVersion())) {
-            oldCluster.createDatabase("old");
-            oldCluster.setMinInheritedColumnCount(2);
-            try (TestSession session =
-                    new TestSession(oldCluster.getEngine(0), TestCluster.ADMIN_NAME, "old", Map.of())) {
-                session.execute("CREATE TABLE narrow (a int); CREATE TABLE wide (a int, b int, c int)");
-                session.execute("VACUUM FULL narrow");
-                session.expectError("VACUUM FULL wide", "55000");
-            }
-        }
     }
 
     private String formatDefinition() {

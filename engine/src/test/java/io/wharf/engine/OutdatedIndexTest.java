@@ -4,19 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
-import io.wharf.engine.admission.SessionMemory;
-import io.wharf.engine.admission.WriteLimits;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
-import java.nio.file.Path;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,38 +81,6 @@ class OutdatedIndexTest extends StoredIndexTestBase {
             }
             assertThat(findSearchedIndexes(querySql.formatted("parcels"))).isEqualTo(isRebuilt ? "codes" : "");
             advanceIndexes("parcels", 100);
-        }
-    }
-
-    @Test
-    void writesNoEntriesThatAnEarlierReleaseWouldUse(@TempDir Path directory) {
-        try (TestCluster mixed = new TestCluster(
-                directory,
-                WriteLimits.createDefault(),
-                SessionMemory.Limits.createDefault(),
-                null,
-                false,
-                FormatFeature.BASE_FENCE.getFormatVersion())) {
-            mixed.createDatabase("mixed");
-            Database database = mixed.openDatabase("mixed");
-            try (TestSession session = new TestSession(mixed.getEngine(0), TestCluster.ADMIN_NAME, "mixed", Map.of())) {
-                createTable(session);
-                session.execute("CREATE UNIQUE INDEX ON parcels (code) WHERE " + PATH_PREDICATE);
-                session.execute("INSERT INTO parcels SELECT code + 20000, doc FROM parcels");
-                assertThat(readIndex(database).isEmpty()).isTrue();
-                session.expectError("INSERT INTO parcels SELECT * FROM parcels LIMIT 1", "23505");
-
-                // The runs of an earlier release may have erased keys.
-                storeEarlierContent(database);
-                session.execute("VACUUM FULL parcels");
-                assertThat(readIndex(database).isEmpty()).isTrue();
-
-                try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
-                    pin.getState().getStorage().getClusterFormat().raiseVersion(ClusterFormat.LATEST_VERSION);
-                }
-                session.execute("REINDEX TABLE parcels");
-                assertThat(readIndex(database).countEntries()).isEqualTo(40_000);
-            }
         }
     }
 }

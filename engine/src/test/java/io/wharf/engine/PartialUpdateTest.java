@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.state.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,39 +62,6 @@ class PartialUpdateTest extends EngineTestBase {
         local.execute("UPDATE accounts SET balance = 0");
         local.execute("UPDATE parcels SET id = 0 WHERE id = 5");
         assertThat(listStoredColumnNames()).isEmpty();
-    }
-
-    @Test
-    void copiesRowsUntilTheUpgradeIsFinalized(@TempDir Path directory) {
-        try (TestCluster oldCluster = new TestCluster(
-                directory,
-                getWriteLimits(),
-                getSessionLimits(),
-                null,
-                true,
-                FormatFeature.PARTIAL_ROWS.getFormatVersion() - 1)) {
-            oldCluster.createDatabase("old");
-            try (TestSession session =
-                    new TestSession(oldCluster.getEngine(0), TestCluster.ADMIN_NAME, "old", Map.of())) {
-                session.execute("CREATE TABLE parcels AS SELECT %s FROM generate_series(1, 10000) n"
-                        .formatted(formatColumns("n AS c#", ", ")));
-                var statement = session.prepare("UPDATE parcels SET c1 = 0 WHERE c0 = 1");
-                for (boolean isFinalized : List.of(false, true)) {
-                    var _ = session.execute(statement);
-                    try (PinnedSnapshot pin = oldCluster.openDatabase("old").acquireSnapshot(0, true)) {
-                        DatabaseState state = pin.getState();
-                        assertThat(state.getTable(state.getCatalog()
-                                                .findRelation("public", "parcels")
-                                                .orElseThrow()
-                                                .id())
-                                        .hasPartialRows())
-                                .isEqualTo(isFinalized);
-                        oldCluster.compactTables("old");
-                        state.getStorage().getClusterFormat().raiseVersion(ClusterFormat.LATEST_VERSION);
-                    }
-                }
-            }
-        }
     }
 
     @Test

@@ -55,7 +55,6 @@ class SessionRoleTest extends AccessTestBase {
         try (TestSession session = connect(":first", databaseName, Map.of("application_name", "client"))) {
             assertThat(session.queryValue("SHOW application_name")).isEqualTo("client");
         }
-        assertThat(cluster.getCatalog().readAccessPolicy().getFormatVersion()).isEqualTo(2);
 
         first.execute(expandNames(
                 "ALTER ROLE :first RESET ALL; ALTER ROLE CURRENT_USER IN DATABASE :database RESET application_name"));

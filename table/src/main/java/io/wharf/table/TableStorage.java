@@ -7,7 +7,6 @@ import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.ReadAdmission;
@@ -168,7 +167,7 @@ public final class TableStorage implements AutoCloseable {
 
     /** Returns how many columns an update must leave unchanged in order to write partial rows. */
     public int getMinInheritedColumnCount() {
-        return clusterFormat.allowsFeature(FormatFeature.PARTIAL_ROWS) ? minInheritedColumnCount : Integer.MAX_VALUE;
+        return minInheritedColumnCount;
     }
 
     /** A {@code count} of 1 gives narrow tables partial rows too. */

@@ -18,11 +18,9 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +34,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReleasedDataTest {
     private static final Path FIXTURE_DIRECTORY =
             Path.of("src/test/resources/releases").toAbsolutePath();
-    private static final Set<String> RELEASES_WITH_LATEST_FORMAT = Set.of("6df2cec6", "b697452f");
     private static final String NODE_ID = "ingest-0";
 
     @ParameterizedTest
@@ -50,7 +47,8 @@ class ReleasedDataTest {
                 "13aa3cd3",
                 "e86d9ad0",
                 "6df2cec6",
-                "b697452f"
+                "b697452f",
+                "7c4e80ac"
             })
     void readsWritesAndRestartsReleasedData(String commitId, @TempDir Path directory) throws Exception {
         unpackFixture(commitId, Files.createDirectory(directory.resolve("cluster")));
@@ -74,9 +72,7 @@ class ReleasedDataTest {
                                     NODE_ID, "SELECT sum(unflushed_rows) FROM wharf_table_storage WHERE live_rows > 50")
                             == 0);
             awaitAccessMigration(cluster);
-            if (!RELEASES_WITH_LATEST_FORMAT.contains(commitId)) {
-                finalizeUpgrade(cluster);
-            }
+            finalizeUpgrade(cluster);
             cluster.stopCluster();
             cluster.startCluster();
             checkRows(cluster, readAllRows(cluster, "wharf"));
@@ -211,62 +207,6 @@ class ReleasedDataTest {
                             "SELECT count(*) FROM orders JOIN copied USING (id, quantity) WHERE quantity = -1"))
                     .as("ids in both tables")
                     .isZero();
-        }
-    }
-
-    @Test
-    void acceptsDefinitionsOfTheEarlierReleaseBeforeFinalization(@TempDir Path directory) throws Exception {
-        unpackFixture("e86d9ad0", Files.createDirectory(directory.resolve("cluster")));
-        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
-            cluster.executeSql(NODE_ID, """
-                    CREATE DOMAIN pallet_count AS int NOT NULL;
-                    CREATE TABLE loads AS SELECT 1 AS id, 5::pallet_count AS pallets; CREATE TABLE labels (id int, label text);
-                    CREATE FUNCTION get_label(load_id int) RETURNS text STABLE RETURN (SELECT label FROM labels WHERE id = load_id)""");
-            cluster.executeSql(NODE_ID, """
-                    CREATE TABLE labeled_loads AS SELECT pallets, label FROM loads LEFT JOIN labels USING (id);
-                    CREATE VIEW load_counts AS SELECT get_label(id), count(*) FROM loads GROUP BY id""");
-
-            assertThat(cluster.queryLong(NODE_ID, "SELECT pallets + count FROM labeled_loads, load_counts"))
-                    .isEqualTo(6);
-        }
-    }
-
-    @Test
-    void acceptsAFilteredDomainOfAnOuterJoinBeforeFinalization(@TempDir Path directory) throws Exception {
-        unpackFixture("e86d9ad0", Files.createDirectory(directory.resolve("cluster")));
-        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
-            cluster.executeSql(NODE_ID, """
-                    CREATE DOMAIN pallet_count AS int NOT NULL; CREATE TABLE loads AS SELECT 1 AS id, 5::pallet_count AS pallets;
-                    CREATE TABLE matched AS SELECT pallets FROM generate_series(1, 2) id LEFT JOIN loads USING (id) WHERE pallets > 0""");
-
-            assertThat(cluster.queryLong(NODE_ID, "TABLE matched")).isEqualTo(5);
-        }
-    }
-
-    @Test
-    @KnownIssue(failurePattern = "refused queries(.*?needs cluster format version 6){3}")
-    void acceptsMaterializedViewsThatRemoveTheirNullsBeforeFinalization(@TempDir Path directory) throws Exception {
-        unpackFixture("e86d9ad0", Files.createDirectory(directory.resolve("cluster")));
-        try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
-            cluster.executeSql(NODE_ID, """
-                    CREATE DOMAIN pallet_count AS int NOT NULL; CREATE TABLE loads AS SELECT 1 AS id, 5::pallet_count AS pallets""");
-            String joinSql = "SELECT pallets FROM generate_series(1, 2) id LEFT JOIN loads USING (id)";
-            List<String> refusals = new ArrayList<>();
-            for (String query : List.of(
-                    joinSql + " GROUP BY pallets HAVING pallets > 0",
-                    joinSql + " WHERE pallets IN (SELECT pallets FROM loads)",
-                    "SELECT * FROM (%s) joined WHERE pallets > 0".formatted(joinSql))) {
-                try {
-                    cluster.executeSql(NODE_ID, "CREATE MATERIALIZED VIEW matched AS " + query);
-                    assertThat(cluster.queryLong(NODE_ID, "TABLE matched")).isEqualTo(5);
-                    cluster.executeSql(NODE_ID, "DROP MATERIALIZED VIEW matched");
-                } catch (SQLException error) {
-                    assertThat(error.getSQLState()).as(query).isEqualTo("55000");
-                    refusals.add(query + ": " + error.getMessage());
-                }
-            }
-
-            assertThat(refusals).as("refused queries").isEmpty();
         }
     }
 

@@ -18,7 +18,6 @@ import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.proto.RevokedUploads;
-import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.maintenance.backup.BackupManifest;
@@ -108,7 +107,7 @@ class GarbageCollectionTest extends InProcessCluster {
                             new IcebergRegistry.Inventory(
                                     Map.of("source", files), "", List.of(), Maps.toMap(retiredKeys, _ -> 0L)));
             publication = new IcebergRegistry.Publication(true, inventoryKey, null, 0, null);
-            registry.setEnabled(1, true, ClusterFormat.createLatest());
+            registry.setEnabled(1, true);
             registry.replacePublication(1, registry.readPublications().get(1L), publication);
             expectedKeys.add(inventoryKey);
             expectedKeys.addAll(retiredKeys);
@@ -126,7 +125,7 @@ class GarbageCollectionTest extends InProcessCluster {
         String inventoryKey = log.getDataPrefix() + "damaged.inventory";
         new JsonObjects(store).writeValue(inventoryKey, List.of());
         IcebergRegistry registry = new IcebergRegistry(log);
-        registry.setEnabled(1, true, ClusterFormat.createLatest());
+        registry.setEnabled(1, true);
         registry.replacePublication(
                 1,
                 registry.readPublications().get(1L),

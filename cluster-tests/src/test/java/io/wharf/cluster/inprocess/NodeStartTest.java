@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.cluster.harness.KnownIssue;
@@ -15,11 +16,16 @@ import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.PeerInterceptor;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.RegistrationCheck;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.rpc.RpcException;
 import io.wharf.server.node.ComputeNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -41,13 +47,24 @@ class NodeStartTest extends InProcessCluster {
     }
 
     @Test
-    void refusesStorageOnWhichANodeRunsWithoutAClusterIdentity() {
-        InProcessNode earlier = startNode("ingest-0");
+    void refusesStorageOnWhichANodeOfAnUnsupportedReleaseRuns() {
+        Catalog catalog = new Catalog(store);
+        int version = ClusterFormat.PREVIOUS_VERSION - 1;
+        catalog.updateTopology(topology -> topology.withFormatVersion(version)
+                .registerNode(new NodeAddress("earlier-0", "earlier", "127.0.0.1", 0, 0)));
+        AtomicLong sequence = new AtomicLong();
+        Runnable renewLeases = () -> catalog.writeHeartbeat(
+                "earlier-0", new Heartbeat(1, sequence.incrementAndGet(), 0, 0, 0, Map.of(), version, 0, Map.of()));
+        renewLeases.run();
+        try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = timer.scheduleWithFixedDelay(renewLeases, 0, 50, TimeUnit.MILLISECONDS);
+            assertThatThrownBy(() -> RegistrationCheck.checkNoEarlierRelease(store, CommitOptions.DEFAULT))
+                    .hasMessageContaining("earlier-0 runs an earlier release");
+        }
 
-        assertThatThrownBy(() -> RegistrationCheck.checkNoEarlierRelease(store, CommitOptions.DEFAULT))
-                .hasMessageContaining("ingest-0 runs an earlier release");
-        earlier.killNode();
-        waitUntilAsserted(() -> RegistrationCheck.checkNoEarlierRelease(store, AUTOMATIC_FAILOVER));
+        RegistrationCheck.checkNoEarlierRelease(store, AUTOMATIC_FAILOVER);
+        startNode("ingest-0");
+        assertThat(catalog.readTopology().formatVersion()).isEqualTo(ClusterFormat.PREVIOUS_VERSION);
     }
 
     /** The ticker advances only when it is read, so the wait does not depend on the machine's speed. */

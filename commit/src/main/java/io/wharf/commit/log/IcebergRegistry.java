@@ -2,10 +2,6 @@ package io.wharf.commit.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.wharf.catalog.JsonObjects;
-import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,19 +61,11 @@ public final class IcebergRegistry {
     /** @param revisionsByTableId how often {@link #setEnabled} has changed each table, which outlasts its publication */
     private record Publications(
             Map<Long, Publication> byTableId,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, Long> revisionsByTableId)
-            implements JsonObjects.Versioned {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Long, Long> revisionsByTableId) {
         static final Publications EMPTY = new Publications(Map.of(), Map.of());
 
         Publications {
             revisionsByTableId = Objects.requireNonNullElse(revisionsByTableId, Map.of());
-        }
-
-        @Override
-        public int getFormatVersion() {
-            return revisionsByTableId.isEmpty()
-                    ? ClusterFormat.INITIAL_VERSION
-                    : FormatFeature.ICEBERG_REVISIONS.getFormatVersion();
         }
 
         Publications replacePublication(long tableId, @Nullable Publication replacement) {
@@ -108,9 +96,8 @@ public final class IcebergRegistry {
                 .orElse(Map.of());
     }
 
-    /** A refused write may have been applied, so its repetition must not undo a later change. Throws 40003 if {@code format} cannot show one. */
-    public void setEnabled(long tableId, boolean enabled, ClusterFormat format) {
-        boolean countsRevisions = format.allowsFeature(FormatFeature.ICEBERG_REVISIONS);
+    /** A refused write may have been applied, so its repetition must not undo a later change. */
+    public void setEnabled(long tableId, boolean enabled) {
         AtomicLong attemptedRevision = new AtomicLong(-1);
         var _ = objects.updateValue(key, Publications.class, Publications.EMPTY, stored -> {
             Publication current = stored.byTableId.getOrDefault(tableId, new Publication(false, null, null, 0, null));
@@ -120,17 +107,11 @@ public final class IcebergRegistry {
             if (current.enabled == enabled || (previousRevision >= 0 && revision != previousRevision)) {
                 return stored;
             }
-            if (previousRevision >= 0 && !countsRevisions) {
-                throw new WharfException(
-                                SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                "the outcome of the change to the table's Iceberg setting is unknown, because another write overlapped it")
-                        .withHint("Repeat the statement.");
-            }
             Publications updated = stored.replacePublication(
                     tableId,
                     new Publication(
                             enabled, current.inventoryKey, current.metadataKey, current.currentMicros, current.error));
-            return countsRevisions ? updated.incrementRevision(tableId) : updated;
+            return updated.incrementRevision(tableId);
         });
     }
 

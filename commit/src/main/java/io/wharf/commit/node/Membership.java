@@ -6,6 +6,7 @@ import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
+import io.wharf.common.ClusterFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,9 @@ public final class Membership {
         this.topologyRefresh = new SharedRefresh(
                 () -> installTopology(catalog.refreshTopology(getTopology())), executor, environment.ticker());
         int processToken = ThreadLocalRandom.current().nextInt();
-        this.topology = catalog.updateTopology(current -> current.registerNode(address, processToken));
+        this.topology = catalog.updateTopology(
+                current -> current.withFormatVersion(Math.max(current.formatVersion(), ClusterFormat.PREVIOUS_VERSION))
+                        .registerNode(address, processToken));
         environment.getClusterFormat().raiseVersion(topology.formatVersion());
         this.node = Objects.requireNonNull(topology.nodes().get(address.nodeId()));
         this.stableAtNanos =

@@ -3,11 +3,12 @@ package io.wharf.commit.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
-import io.wharf.catalog.ClusterIdentity;
+import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcException;
@@ -34,30 +35,34 @@ public final class RegistrationCheck {
     private RegistrationCheck() {}
 
     /**
-     * Throws 55000 if a node of a release without a {@link ClusterIdentity} renews its leases in {@code storage}. It writes nothing, and
+     * Throws 55000 if a node of a release before the previous one renews its leases in {@code storage}. It writes nothing, and
      * blocks for the failure timeout if such a node has not shut down gracefully.
      */
     public static void checkNoEarlierRelease(ObjectStore storage, CommitOptions options) {
-        if (ClusterIdentity.findIdentity(storage).isPresent()) {
+        Catalog catalog = new Catalog(ClusterStore.openExisting(storage));
+        Topology topology = catalog.readTopology();
+        if (topology.formatVersion() >= ClusterFormat.PREVIOUS_VERSION) {
             return;
         }
-        Catalog catalog = new Catalog(storage);
-        Map<String, Optional<Heartbeat>> heartbeats = new HashMap<>();
-        catalog.readTopology()
-                .getUpNodes()
-                .forEach(node -> heartbeats.put(node.getNodeId(), catalog.findHeartbeat(node.getNodeId())));
+        Map<String, Heartbeat> heartbeats = new HashMap<>();
+        topology.getUpNodes()
+                .forEach(node -> findOutdatedHeartbeat(catalog, node.getNodeId())
+                        .ifPresent(heartbeat -> heartbeats.put(node.getNodeId(), heartbeat)));
         if (!heartbeats.isEmpty()) {
             Uninterruptibles.sleepUninterruptibly(options.failureTimeout());
         }
         heartbeats.forEach((nodeId, heartbeat) -> {
-            // A node of this release stores the identity before its first heartbeat.
-            if (!heartbeat.equals(catalog.findHeartbeat(nodeId))
-                    && ClusterIdentity.findIdentity(storage).isEmpty()) {
+            if (!findOutdatedHeartbeat(catalog, nodeId).orElse(heartbeat).equals(heartbeat)) {
                 throw new WharfException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "node %s runs an earlier release; stop all nodes before the upgrade".formatted(nodeId));
             }
         });
+    }
+
+    private static Optional<Heartbeat> findOutdatedHeartbeat(Catalog catalog, String nodeId) {
+        return catalog.findHeartbeat(nodeId)
+                .filter(heartbeat -> heartbeat.supportedFormatVersion() < ClusterFormat.PREVIOUS_VERSION);
     }
 
     /**

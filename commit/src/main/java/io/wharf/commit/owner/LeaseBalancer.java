@@ -6,7 +6,6 @@ import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.node.CommitEnvironment;
-import io.wharf.common.FormatFeature;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,12 +54,8 @@ final class LeaseBalancer {
         if (heartbeat.isEmpty()) {
             return List.of();
         }
-        Map<String, Long> loads = new HashMap<>();
-        // An earlier release balances by count, and would take the databases back.
-        if (environment.getClusterFormat().allowsFeature(FormatFeature.COMPUTE_PLACEMENT)) {
-            loads.putAll(heartbeat.get().ownedLoads());
-            loads.putAll(ownLoads.get());
-        }
+        Map<String, Long> loads = new HashMap<>(heartbeat.get().ownedLoads());
+        loads.putAll(ownLoads.get());
         return selectMoves(topology.listHeldDatabases(peer.orElseThrow()), topology.listHeldDatabases(self), loads);
     }
 

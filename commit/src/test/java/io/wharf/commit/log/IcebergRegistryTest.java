@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.JsonObjects;
-import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.InMemoryObjectStore;
@@ -42,35 +41,16 @@ class IcebergRegistryTest {
 
     @Test
     void repeatedWriteDoesNotUndoALaterChange() {
-        ClusterFormat format = ClusterFormat.createLatest();
-        disableAfterNextWrite(format);
-        registry.setEnabled(1, true, format);
+        disableAfterNextWrite();
+        registry.setEnabled(1, true);
         assertThat(registry.readPublications()).doesNotContainKey(1L);
-    }
-
-    @Test
-    void earlierFormatReportsAnUnknownOutcome() {
-        ClusterFormat format = new ClusterFormat(4);
-        disableAfterNextWrite(format);
-        assertThatThrownBy(() -> registry.setEnabled(1, true, format))
-                .isInstanceOfSatisfying(
-                        WharfException.class,
-                        error -> assertThat(error.getSqlState()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN));
-        assertThat(registry.readPublications()).doesNotContainKey(1L);
-        assertThat(store.getObject(log.getIcebergRegistryKey())
-                        .orElseThrow()
-                        .content()
-                        .toStringUtf8())
-                .contains("\"formatVersion\":1,")
-                .doesNotContain("revisions");
     }
 
     @Test
     void changeOfAnotherTableCausesARetry() {
-        ClusterFormat format = ClusterFormat.createLatest();
-        registry.setEnabled(2, true, format);
-        store.concurrentChange = () -> registry.setEnabled(2, false, format);
-        registry.setEnabled(1, true, format);
+        registry.setEnabled(2, true);
+        store.concurrentChange = () -> registry.setEnabled(2, false);
+        registry.setEnabled(1, true);
         assertThat(registry.readPublications().get(1L).enabled()).isTrue();
     }
 
@@ -101,11 +81,11 @@ class IcebergRegistryTest {
     }
 
     /** The publisher removes a disabled publication, so table 1 returns to its first state. */
-    private void disableAfterNextWrite(ClusterFormat format) {
-        registry.setEnabled(2, true, format);
+    private void disableAfterNextWrite() {
+        registry.setEnabled(2, true);
         store.appliesRefusedWrite = true;
         store.concurrentChange = () -> {
-            registry.setEnabled(1, false, format);
+            registry.setEnabled(1, false);
             registry.replacePublication(1, registry.readPublications().get(1L), null);
         };
     }

@@ -51,15 +51,6 @@ public final class NetworkFormat {
         }
     }
 
-    /** Returns whether the cidr {@code text} has fewer octets than its prefix length reaches, or fewer than four without one. */
-    public static boolean omitsNetworkOctets(String text) {
-        Matcher matcher = ADDRESS.matcher(text);
-        return matcher.matches()
-                && !matcher.group(1).contains(":")
-                && Splitter.on('.').splitToList(matcher.group(1)).size()
-                        < (matcher.group(2) == null ? IPV4_BITS : Integer.parseInt(matcher.group(2))) / Byte.SIZE;
-    }
-
     /** Returns the length of the network's class, but at least that of the octets in {@code host}. Multicast 224 alone has 4 bits. */
     private static int inferPrefixLength(String host) {
         List<String> octets = Splitter.on('.').splitToList(host);

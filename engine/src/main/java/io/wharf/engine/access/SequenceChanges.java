@@ -1,8 +1,6 @@
 package io.wharf.engine.access;
 
 import com.google.common.collect.Iterables;
-import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.FunctionDefinition;
@@ -28,22 +26,19 @@ import org.jspecify.annotations.Nullable;
 final class SequenceChanges {
     private final SchemaCatalog catalog;
     private final String commandTag;
-    private final boolean allowsSequences;
     private final List<SchemaChange> changes = new ArrayList<>();
     private final Map<Long, SequenceDefinition> removedSequencesById = new HashMap<>();
     /** By id, each relation that the statement alters, or empty if it drops it. */
     private final Map<Long, Optional<RelationDefinition>> replacementsById = new HashMap<>();
 
-    private SequenceChanges(SchemaCatalog catalog, String commandTag, boolean allowsSequences) {
+    private SequenceChanges(SchemaCatalog catalog, String commandTag) {
         this.catalog = catalog;
         this.commandTag = commandTag;
-        this.allowsSequences = allowsSequences;
     }
 
     /** Throws 2BP01 if {@code ddl} removes a sequence that a remaining default uses. */
-    static Command.ChangeSchema completeChanges(Command.ChangeSchema ddl, SchemaCatalog catalog, ClusterFormat format) {
-        SequenceChanges completion =
-                new SequenceChanges(catalog, ddl.commandTag(), format.allowsFeature(FormatFeature.SEQUENCES));
+    static Command.ChangeSchema completeChanges(Command.ChangeSchema ddl, SchemaCatalog catalog) {
+        SequenceChanges completion = new SequenceChanges(catalog, ddl.commandTag());
         ddl.changes().forEach(completion::addChange);
         completion.rejectDependentDefaults();
         return new Command.ChangeSchema(
@@ -59,7 +54,7 @@ final class SequenceChanges {
             case SchemaChange.AlterRelation(RelationDefinition altered) -> {
                 RelationDefinition old = StatementChecker.getRelation(catalog, altered.id());
                 changes.add(
-                        altered instanceof TableDefinition table && allowsSequences
+                        altered instanceof TableDefinition table
                                 ? new SchemaChange.AlterRelation(keepSequenceNames((TableDefinition) old, table))
                                 : change);
                 replaceRelation(old, altered);
@@ -118,8 +113,7 @@ final class SequenceChanges {
         }
         SequenceDefinition sequence = RelationIndex.of(catalog).getSequence(table, identity);
         // A serial column's own sequence outlasts its default.
-        if (allowsSequences
-                && commandTag.equals("ALTER TABLE")
+        if (commandTag.equals("ALTER TABLE")
                 && identity.kind() == Identity.Kind.SERIAL
                 && hasOwningColumn(replacement, sequence)
                 && !SharedGenerators.isSharedByGrant(sequence, catalog)) {

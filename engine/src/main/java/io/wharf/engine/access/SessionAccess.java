@@ -3,7 +3,6 @@ package io.wharf.engine.access;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.LockMode;
@@ -351,16 +350,13 @@ public final class SessionAccess {
             Command command,
             PastCloneGenerators.@Nullable Source pastSource,
             BindEnvironment environment,
-            Transaction transaction,
-            ClusterFormat format) {
+            Transaction transaction) {
         if (command instanceof AccessEdit edit) {
             Principal user = getCurrentPrincipal();
             StatementChecker checker =
                     new StatementChecker(user, this, readCurrentObjects(environment.catalog(), transaction, true));
             return SequenceChanges.completeChanges(
-                    new AccessEditPlanner(user, this, environment, checker).planEdit(edit),
-                    environment.catalog(),
-                    format);
+                    new AccessEditPlanner(user, this, environment, checker).planEdit(edit), environment.catalog());
         }
         Command.ChangeSchema ddl = CommandQueries.findSchemaChange(command);
         RestoredTables restored = new RestoredTables(environment.catalog(), snapshots.getDatabase(), principal);
@@ -368,7 +364,7 @@ public final class SessionAccess {
             return null;
         }
         List<SchemaChange> changes =
-                SequenceChanges.completeChanges(restored.keepLaterCounters(ddl), environment.catalog(), format)
+                SequenceChanges.completeChanges(restored.keepLaterCounters(ddl), environment.catalog())
                         .changes()
                         .stream()
                         .map(change -> separateGenerators(change, command, environment.catalog(), transaction))

@@ -9,7 +9,6 @@ import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.Cancellation;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.LockRequest;
@@ -63,9 +62,6 @@ final class DatabaseLocks {
      * throws 40P01. The caller ends such a wait with {@link #removeEntries}.
      */
     boolean tryAcquire(LockTable.Holder holder, LockRequest request, boolean waits) {
-        if (request.target() != LockRequest.Target.SNAPSHOT) {
-            commits.requireFeature(FormatFeature.LOCK_FENCE);
-        }
         Entry granted = new Entry(holder, request, true);
         Entry awaited = new Entry(holder, request, false);
         Observation observation = lastObservation;

@@ -6,7 +6,6 @@ import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
 import io.wharf.common.FatalErrors;
-import io.wharf.common.FormatFeature;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,7 +40,6 @@ public final class LockService implements AutoCloseable {
 
     /** Call it before the first lock of {@code session}. */
     LockTable.Holder registerSession(SessionLocks session, int processId) {
-        commits.requireFeature(FormatFeature.LOCKS);
         holdingSessions.add(session);
         NodeRecord node = commits.getNode();
         return new LockTable.Holder(node.getNodeId(), node.incarnation(), processId);

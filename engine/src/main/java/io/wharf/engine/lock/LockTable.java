@@ -1,9 +1,7 @@
 package io.wharf.engine.lock;
 
-import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
-import io.wharf.common.FormatFeature;
 import io.wharf.data.LockRequest;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,7 +14,7 @@ import java.util.Set;
  *
  * @param repairId changes when a node has to prevent one of its failed writes from applying later
  */
-public record LockTable(Set<Entry> entries, String repairId) implements JsonObjects.Versioned {
+public record LockTable(Set<Entry> entries, String repairId) {
     static final LockTable EMPTY = new LockTable(Set.of(), "");
 
     /** A session. Its entries count only while that incarnation of its node is up. */
@@ -38,11 +36,6 @@ public record LockTable(Set<Entry> entries, String repairId) implements JsonObje
         Entry abandonEntry() {
             return new Entry(new Holder(holder.nodeId, UNUSED_INCARNATION, holder.processId), request, granted);
         }
-    }
-
-    @Override
-    public int getFormatVersion() {
-        return FormatFeature.LOCKS.getFormatVersion();
     }
 
     /** Returns the other sessions whose granted locks conflict with {@code requested}. */

@@ -12,7 +12,6 @@ import io.wharf.commit.log.HistoryRetention;
 import io.wharf.commit.log.IcebergRegistry;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.Cancellation;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Interval;
@@ -64,14 +63,13 @@ final class ClusterCommands {
             case Command.SetOwnerGroup set -> runCommand("ALTER DATABASE", () -> setOwnerGroup(set));
             case Command.SetHistoryRetention set -> runCommand("ALTER DATABASE", () -> setHistoryRetention(set));
             case AccessCommand.CreateRole create ->
-                runCommand("CREATE ROLE", () -> editRoles(create.options()).createRole(create));
+                runCommand("CREATE ROLE", () -> editRoles().createRole(create));
             case AccessCommand.AlterRole alter ->
-                runCommand("ALTER ROLE", () -> editRoles(alter.options()).alterRole(alter));
+                runCommand("ALTER ROLE", () -> editRoles().alterRole(alter));
             case AccessCommand.ChangeDefault change ->
                 runCommand(
                         change.roleName() == null && change.databaseName() != null ? "ALTER DATABASE" : "ALTER ROLE",
                         () -> {
-                            commitService.requireFeature(FormatFeature.SESSION_DEFAULTS);
                             editRoles()
                                     .changeDefault(
                                             change, session.services.catalog().readTopology());
@@ -127,13 +125,6 @@ final class ClusterCommands {
         }
     }
 
-    private RoleEditor editRoles(AccessCommand.RoleOptions options) {
-        if (Objects.equals(options.bypassesRowSecurity(), true)) {
-            commitService.requireFeature(FormatFeature.ROW_SECURITY);
-        }
-        return editRoles();
-    }
-
     private RoleEditor editRoles() {
         return new RoleEditor(policies, session.getAccess().getCurrentPrincipal());
     }
@@ -168,7 +159,6 @@ final class ClusterCommands {
     private void changeSubscription(SubscriptionCommand command) {
         Principal user = session.getAccess().getCurrentPrincipal();
         user.requireSuperuser("change a subscription");
-        commitService.requireFeature(FormatFeature.SUBSCRIPTIONS);
         SubscriptionHandler handler =
                 Objects.requireNonNull(session.services.subscriptions().get());
         Cancellation cancellation = Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new);
@@ -189,7 +179,6 @@ final class ClusterCommands {
 
     private void setIcebergPublication(Command.SetIcebergPublication command) {
         session.getAccess().getCurrentPrincipal().requireSuperuser("publish a table for Iceberg readers");
-        commitService.requireFeature(FormatFeature.ICEBERG_TABLES);
         RelationDefinition table = session.bindInEnvironment(
                 session.database.getCatalog(true),
                 session.settings.getValues(),
@@ -214,11 +203,7 @@ final class ClusterCommands {
                             "Iceberg readers need the data files in a bucket")
                     .withHint("Set storage.s3, or set storage.data_s3 and run wharf cluster move-data.");
         }
-        session.commitToSharedCatalog(() -> new IcebergRegistry(log)
-                .setEnabled(
-                        table.id(),
-                        command.enabled(),
-                        commitService.getEnvironment().getClusterFormat()));
+        session.commitToSharedCatalog(() -> new IcebergRegistry(log).setEnabled(table.id(), command.enabled()));
     }
 
     private void setOwnerGroup(Command.SetOwnerGroup command) {

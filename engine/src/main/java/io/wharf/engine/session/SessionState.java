@@ -244,8 +244,7 @@ final class SessionState implements TransactionManager.Listener {
                         values.getTimeZone(),
                         values.getTimeZone(),
                         StatementRoles.create(filter.getAccess().getPrincipal(), values),
-                        commits.getEnvironment().tableStorage().getMinInheritedColumnCount(),
-                        (subject, version) -> commits.refreshFormat(version).requireVersion(subject, version))));
+                        commits.getEnvironment().tableStorage().getMinInheritedColumnCount())));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

@@ -5,7 +5,6 @@ import com.google.common.primitives.Longs;
 import io.wharf.commit.Database;
 import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.Cancellation;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -361,7 +360,6 @@ final class StatementContext implements SessionContext {
 
     @Override
     public synchronized void setGeneratorState(Generator generator, Generator.State state) {
-        session.services.commitService().requireFeature(FormatFeature.SEQUENCES);
         session.database.getDatabase().getGenerators().setState(generator, state);
         getCurrentValues().recordSetValue(generator, state);
     }

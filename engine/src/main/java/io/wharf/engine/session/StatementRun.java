@@ -2,7 +2,6 @@ package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
@@ -317,13 +316,6 @@ final class StatementRun implements StatementScope, SchemaHistory {
             long targetId,
             DatabaseSnapshot past,
             long pastId) {
-        if (!session.services
-                .commitService()
-                .getEnvironment()
-                .getClusterFormat()
-                .allowsFeature(FormatFeature.SEQUENCES)) {
-            return;
-        }
         try {
             new RestoredGenerators(
                             session.database.getDatabase().getGenerators(),
@@ -342,20 +334,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
                 catalog,
                 getSettingValues(),
                 pathFilter,
-                environment -> Optional.ofNullable(access.planSchemaChange(
-                        command,
-                        findPastCloneSource(command),
-                        environment,
-                        transaction,
-                        session.services.commitService().getEnvironment().getClusterFormat())));
+                environment -> Optional.ofNullable(
+                        access.planSchemaChange(command, findPastCloneSource(command), environment, transaction)));
 
         change.ifPresent(ddl -> SchemaFeatures.listRequiredFeatures(ddl.changes())
                 .forEach(session.services.commitService()::requireFeature));
-        change.ifPresent(ddl -> FunctionVersions.listRequiredVersions(ddl.changes())
-                .forEach((name, version) -> session.services
-                        .commitService()
-                        .refreshFormat(version)
-                        .requireVersion("a stored call of " + name, version)));
         change.ifPresent(this::recordTemporaryOwners);
         if (command instanceof AccessEdit) {
             lastEditUser = access.getPrincipal();

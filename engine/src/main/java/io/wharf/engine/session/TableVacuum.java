@@ -4,7 +4,6 @@ import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.CancellationPoints;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -97,9 +96,6 @@ final class TableVacuum {
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
             DatabaseState state = pin.getState();
             TableDefinition table = state.getTable(tableId).getDefinition();
-            if (table.columns().size() > state.getStorage().getMinInheritedColumnCount()) {
-                session.services.commitService().requireFeature(FormatFeature.BASE_FENCE);
-            }
             definitionVersion = state.getPersistentCatalog().getDefinitionVersion(tableId);
             addedColumns = table.columns().stream()
                     .filter(ColumnDefinition::hasFormerDefault)
@@ -185,11 +181,7 @@ final class TableVacuum {
 
     /** Makes the running writes with partial files from before {@code minVersion} run again. Returns the version of the fence. */
     private long fenceBases(long tableId, long minVersion) {
-        try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
-            return pin.getState().getStorage().getClusterFormat().allowsFeature(FormatFeature.BASE_FENCE)
-                    ? database.commitRewrite(Changes.createBaseFence(tableId, minVersion))
-                    : minVersion;
-        }
+        return database.commitRewrite(Changes.createBaseFence(tableId, minVersion));
     }
 
     private <T> T inspectTable(long tableId, long minVersion, Function<TableSnapshot, T> inspector) {

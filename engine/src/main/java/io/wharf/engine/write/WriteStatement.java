@@ -1,7 +1,6 @@
 package io.wharf.engine.write;
 
 import io.wharf.common.Cancellation;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ForeignKey;
@@ -517,7 +516,6 @@ public final class WriteStatement {
         Optional<WriteSplitter.SplitWrite> split = runsBulkQuery
                         && changedKeys == null
                         && !mayReplaceOrphans
-                        && !needsDomainGate(write, changed)
                         && !FencingExecutor.needsFences(
                                 write.changes(), executor, scope.createContext(source, Map.of()))
                 ? splitter.splitWrite(
@@ -552,13 +550,6 @@ public final class WriteStatement {
         } finally {
             reservation.finishRun();
         }
-    }
-
-    /** The format check of a NULL in a NOT NULL domain reads the catalog, which the parts of a split write lack. */
-    private static boolean needsDomainGate(Write write, Workspace workspace) {
-        return !workspace.getBase().getStorage().getClusterFormat().allowsFeature(FormatFeature.NULL_IN_DOMAIN)
-                && write.table().columns().stream()
-                        .anyMatch(workspace.getSnapshot().getCatalog()::hasNotNullDomain);
     }
 
     /** Returns {@code workspace} with the DDL of a statement that also writes rows, if it has any. */

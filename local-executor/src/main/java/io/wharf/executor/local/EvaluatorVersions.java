@@ -1,6 +1,5 @@
 package io.wharf.executor.local;
 
-import io.wharf.common.FormatFeature;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.binder.BoundIndex;
@@ -14,13 +13,16 @@ import java.util.stream.Stream;
  * immutable function, operator or cast must be listed here, with the next cluster format version.
  */
 final class EvaluatorVersions {
+    /** The cluster format version of the release that changed these results. */
+    private static final int CHANGED_RESULTS_VERSION = 6;
+
     private EvaluatorVersions() {}
 
     /** Returns {@link io.wharf.table.index.IndexLayout#getEvaluatorVersion}. */
     static int findVersion(BoundIndex index) {
         return Stream.concat(index.keys().stream(), Stream.of(index.predicate()))
                         .anyMatch(expression -> Expressions.anyMatch(expression, EvaluatorVersions::hasChangedResult))
-                ? FormatFeature.EVALUATOR_VERSIONS.getFormatVersion()
+                ? CHANGED_RESULTS_VERSION
                 : 0;
     }
 

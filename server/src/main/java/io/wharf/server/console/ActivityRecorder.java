@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import io.wharf.commit.CommitService;
 import io.wharf.common.FatalErrors;
-import io.wharf.common.FormatFeature;
 import io.wharf.engine.Engine;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.pgwire.ProtocolServer;
@@ -46,9 +45,7 @@ public final class ActivityRecorder implements AutoCloseable {
                 windowMillis,
                 TimeUnit.MILLISECONDS);
         commits.serveActivityReport(request -> createReport(
-                        commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.CONSOLE_PORTS)
-                                ? runtime.getHttpPort()
-                                : 0,
+                        runtime.getHttpPort(),
                         request.equals(NodeReport.HEALTH_REQUEST)
                                 ? new NodeReport.Health(runtime.getState(), runtime.getCause())
                                 : null)

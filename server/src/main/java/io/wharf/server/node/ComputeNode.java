@@ -22,7 +22,6 @@ import io.wharf.commit.node.CommitOptions;
 import io.wharf.commit.node.RegistrationCheck;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.Directories;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.PrivateFiles;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -271,11 +270,7 @@ public record ComputeNode(
 
     /** The first step of a shutdown, while all services still run. */
     private void drainNode(CommitService commits, ProtocolServer server, Duration timeout) throws IOException {
-        // The commands of an earlier release fail on a state that they do not know.
-        NodeState state = commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.DRAINING_STATE)
-                ? NodeState.DRAINING
-                : NodeState.DOWN;
-        runtime.markStarted(() -> state);
+        runtime.markStarted(() -> NodeState.DRAINING);
         commits.handOverDatabases();
         server.drainSessions(
                 commits.getTopology().hasGroupPeer(commits.getNode())
@@ -325,7 +320,7 @@ public record ComputeNode(
                 store,
                 duckDb,
                 TableStorage.Options.createDefault(cacheDirectory, cacheBytes),
-                new ClusterFormat(ClusterFormat.INITIAL_VERSION)));
+                new ClusterFormat(ClusterFormat.PREVIOUS_VERSION)));
     }
 
     /** Opens the DuckDB instance that only decodes unpaged Parquet files. */

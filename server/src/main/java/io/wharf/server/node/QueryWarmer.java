@@ -6,7 +6,6 @@ import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.Peers;
-import io.wharf.common.FormatFeature;
 import io.wharf.engine.Engine;
 import io.wharf.engine.session.QueryReplay;
 import io.wharf.engine.session.RecurringQueries.Sample;
@@ -36,8 +35,7 @@ record QueryWarmer(CommitService commits, Engine engine) {
 
     /** Does nothing if clients wait for this node. */
     void replayGroupQueries() {
-        if (!commits.isPlannedStart()
-                || !commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.QUERY_REPLAY)) {
+        if (!commits.isPlannedStart()) {
             return;
         }
         long startNanos = System.nanoTime();

@@ -117,13 +117,6 @@ final class Aggregation {
     Expression rewriteOverGroups(Expression expression) {
         List<Expression> arguments = context.getInlinedArguments(expression);
         Symbol key = keys.get(expression);
-        // Earlier releases match neither the call nor a computed argument with a key.
-        if (arguments.stream()
-                .anyMatch(argument -> key != null
-                        || Expressions.anyMatch(
-                                argument, node -> !(node instanceof Expression.Column) && keys.containsKey(node)))) {
-            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.GROUPED_FUNCTION_CALL);
-        }
         if (key != null && (groupingSets.size() == 1 || !context.isWrittenAs(expression, IMPLIED_FORM))) {
             return new Expression.Column(key);
         }

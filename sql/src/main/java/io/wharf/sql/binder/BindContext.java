@@ -58,7 +58,6 @@ final class BindContext {
     private final IdentityHashMap<Expression, Integer> sourceOffsets = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, String> loweredForms = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, List<Expression>> inlinedArguments = new IdentityHashMap<>(0);
-    private int repeatedCallCount;
     private SchemaCatalog objectCatalog;
     private final List<List<String>> labelResults = new ArrayList<>(0);
     private int groupingSetDepth;
@@ -92,7 +91,6 @@ final class BindContext {
     private final List<Long> volatileReadTableIds = new ArrayList<>(0);
     private final List<Long> writtenTableIds = new ArrayList<>(0);
     private boolean mayLackRows;
-    private int parameterAggregateCount;
     private int nationalLiteralCount;
     private boolean areNationalLiteralsTyped = true;
     private final SymbolAllocator symbols = new SymbolAllocator();
@@ -430,7 +428,6 @@ final class BindContext {
         if (expandedFunctions.contains(function)) {
             throw WharfException.createUnsupported("the recursive function " + function.functionName());
         }
-        boolean isNewCall = isInNewDefinition();
         String statementSource = source;
         boolean wasRecording = zonedLiterals.isRecording();
         int scanCount = scannedTableIds.size();
@@ -443,14 +440,9 @@ final class BindContext {
         }
         source = function.bodySql();
         zonedLiterals.setRecording(false);
-        int aggregateCount = parameterAggregateCount;
         expandedFunctions.add(function);
         try {
-            T result = relations.bindAsInvoker(() -> columnUses.bindSeparateText(binder));
-            if (isNewCall && parameterAggregateCount > aggregateCount) {
-                DefinitionVersions.requireVersion(this, DefinitionVersions.Construct.PARAMETER_AGGREGATE);
-            }
-            return result;
+            return relations.bindAsInvoker(() -> columnUses.bindSeparateText(binder));
         } finally {
             expandedFunctions.removeLast();
             bodySearchPath = callerSearchPath;
@@ -474,15 +466,6 @@ final class BindContext {
     /** Returns the arguments of {@link #recordInlinedCall}, if {@code value} has a subquery. */
     List<Expression> getInlinedArguments(Expression value) {
         return inlinedArguments.getOrDefault(value, List.of());
-    }
-
-    /** Records that the call of a function with a subquery has been bound as an earlier, equivalent one. */
-    void recordRepeatedCall() {
-        repeatedCallCount++;
-    }
-
-    int getRepeatedCallCount() {
-        return repeatedCallCount;
     }
 
     /** Makes later expressions use the functions and enum labels of {@code catalog}, instead of those of the environment. */
@@ -540,11 +523,6 @@ final class BindContext {
                 && scope.namesArgument(name)) {
             qualifiedParameters.put(name.offset(), name.getLastPart());
         }
-    }
-
-    /** Records that a function's body aggregates only arguments that are not constant. */
-    void recordParameterAggregate() {
-        parameterAggregateCount++;
     }
 
     boolean isInFunction() {
@@ -685,11 +663,6 @@ final class BindContext {
 
     void recordLiteral(int offset, Object value, SqlType type) {
         Objects.requireNonNullElse(findBodyLiterals(), zonedLiterals).recordLiteral(offset, value, type);
-    }
-
-    /** Returns whether the current text is one that the statement stores, such as the query of a new view or the body of a new function. */
-    boolean isInNewDefinition() {
-        return (zonedLiterals.isRecording() && !isInStoredText()) || findBodyLiterals() != null;
     }
 
     private @Nullable ZonedLiterals findBodyLiterals() {

@@ -3,7 +3,6 @@ package io.wharf.sql.binder;
 import io.wharf.data.SchemaCatalog;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 
 /**
  * Everything besides its text and parameter types that the meaning of a statement depends on.
@@ -12,7 +11,6 @@ import java.util.function.ObjIntConsumer;
  * @param timeZone the session's zone, which casts use
  * @param literalTimeZone the zone of literals that name none: the session's zone when the statement was prepared
  * @param minInheritedColumnCount how many columns an update must leave unchanged in order to write partial rows
- * @param formatCheck throws 55000, with a message about its first argument, if the cluster format version is below its second
  */
 public record BindEnvironment(
         SchemaCatalog catalog,
@@ -21,23 +19,13 @@ public record BindEnvironment(
         ZoneId timeZone,
         ZoneId literalTimeZone,
         PolicyRoles roles,
-        int minInheritedColumnCount,
-        ObjIntConsumer<String> formatCheck) {
+        int minInheritedColumnCount) {
     /** Creates an environment without row security, whose plans must not run for a user. */
     public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {
-        this(
-                catalog,
-                databaseName,
-                searchPath,
-                timeZone,
-                timeZone,
-                PolicyRoles.EXEMPT,
-                Integer.MAX_VALUE,
-                (_, _) -> {});
+        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE);
     }
 
     public BindEnvironment withLiteralTimeZone(ZoneId zone) {
-        return new BindEnvironment(
-                catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount, formatCheck);
+        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount);
     }
 }

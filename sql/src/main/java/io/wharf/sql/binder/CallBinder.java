@@ -274,7 +274,6 @@ final class CallBinder {
     private Expression createCall(ScalarFunction function, List<Expression> arguments) {
         List<Expression> coerced = coercions.coerceArguments(arguments, function.argumentTypes());
         context.getTextForms().checkArguments(function.name(), function.argumentTypes());
-        DefinitionVersions.checkCall(context, function.name(), coerced);
         if (ORDERING_FUNCTIONS.contains(function.name()) && !context.isInStoredText()) {
             if (function.name().equals("array_sort")
                     && SqlType.JSON.equals(function.resultType().elementType())) {
@@ -305,11 +304,7 @@ final class CallBinder {
                         && call.arguments().getFirst() instanceof ExpressionSyntax.Row row
                 ? List.of(encodeRow(argumentBinder.bindAll(row.fields())))
                 : argumentBinder.getWholeRows().bindArguments(name, call.arguments());
-        int repeatedCallCount = context.getRepeatedCallCount();
         List<SortExpression> orderBy = argumentBinder.bindSortItems(modifiers.orderBy());
-        if (modifiers.distinct() && context.getRepeatedCallCount() > repeatedCallCount) {
-            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.DISTINCT_FUNCTION_CALL);
-        }
         if (modifiers.withinGroup()) {
             orderBy.forEach(key -> arguments.add(key.expression()));
         }

@@ -136,9 +136,6 @@ final class Coercions {
                 return null;
             }
             context.recordLiteral(syntax.offset(), value, type);
-            if (syntax instanceof ExpressionSyntax.UntypedLiteral literal && literal.value() != null) {
-                DefinitionVersions.checkLiteral(context, literal.value(), type);
-            }
             return new Expression.Constant(type, value);
         } catch (WharfException _) {
             return null;
@@ -240,7 +237,6 @@ final class Coercions {
             try {
                 Object value = LegacySpellings.parseLiteral(context, text, baseType);
                 context.recordLiteral(context.findOffset(expression), value, baseType);
-                DefinitionVersions.checkLiteral(context, text, baseType);
                 if (castContext != CastContext.EXPLICIT) {
                     context.recordLiteralType(expression, baseType);
                 }
@@ -261,9 +257,6 @@ final class Coercions {
         context.getTextForms().recordCast(operand.type(), target);
         if (operand instanceof Expression.Constant constant) {
             context.getZonedLiterals().recordFoldedCast(constant.type(), target);
-            if (target.kind() == TypeKind.CIDR && constant.value() instanceof String text) {
-                DefinitionVersions.checkLiteral(context, text, target);
-            }
             try {
                 Expression result = new Expression.Constant(
                         target,

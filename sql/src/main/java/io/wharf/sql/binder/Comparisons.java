@@ -276,7 +276,6 @@ final class Comparisons {
             }
             return type;
         } catch (WharfException _) {
-            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.HOST_BESIDE_CIDR);
             return SqlType.of(TypeKind.INET);
         }
     }

@@ -295,10 +295,6 @@ final class CreateBinder {
         }
         TableDefinition table = completeDefinition.apply(defineColumns(
                 create.relation(), create.columnNames(), query, plan, DeclaredTypes.createForResult(context, plan)));
-        if (table.isMaterializedView()) {
-            // The table writer checks only the present rows, and an earlier release may refresh the view.
-            DefinitionVersions.checkQueryColumns(context, table, plan);
-        }
         Command.ChangeSchema change = createRelation(
                 !table.isMaterializedView() ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW",
                 table,

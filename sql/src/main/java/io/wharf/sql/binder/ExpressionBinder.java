@@ -77,9 +77,6 @@ final class ExpressionBinder {
     Aggregation findAggregation(Set<Symbol> symbols) {
         Scope definingScope =
                 (clause.aggregation() == null ? scope : scope.withClause(clause)).findDefiningScope(symbols);
-        if (definingScope == null && !symbols.isEmpty() && context.isInFunction()) {
-            context.recordParameterAggregate();
-        }
         return definingScope == null ? clause.aggregation() : definingScope.aggregation();
     }
 

@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -29,7 +28,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,14 +122,6 @@ final class FunctionCalls {
         if (matches.size() > 1 && MATCH_ORDER.compare(matches.getFirst(), matches.get(1)) == 0) {
             throw new WharfException(SqlState.AMBIGUOUS_FUNCTION, "function " + call.name() + " is not unique");
         }
-        // Other stored texts name the function by its id.
-        if (context.isInFunction()
-                && matches.size() > 1
-                && matches.stream()
-                        .flatMap(match -> match.function().parameters().stream())
-                        .anyMatch(parameter -> parameter.domainId() != 0)) {
-            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.DOMAIN_OVERLOAD);
-        }
         context.getRelations().recordObject(call.name(), matches.getFirst().function());
         return matches.getFirst();
     }
@@ -216,11 +206,7 @@ final class FunctionCalls {
                 && match.function().attributes().contains(FunctionDefinition.Attribute.IMMUTABLE)) {
             return createOpaqueCall(match.function(), arguments);
         } else if (volatileIndexes.length == 0) {
-            Supplier<Expression> body = Suppliers.memoize(() -> bindValue(match.function(), arguments));
-            Expression value = binder.internSubquery(body);
-            if (!value.equals(body.get())) {
-                context.recordRepeatedCall();
-            }
+            Expression value = binder.internSubquery(() -> bindValue(match.function(), arguments));
             context.recordInlinedCall(value, arguments);
             return value;
         }

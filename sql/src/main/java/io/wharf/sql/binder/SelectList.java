@@ -35,8 +35,6 @@ final class SelectList {
     private final List<Expression> expressions;
     private final List<SortIndex> orderBy = new ArrayList<>();
     private final Map<Symbol, Expression> firstCalls = new HashMap<>(0);
-    /** For each key of ORDER BY and then DISTINCT ON, its index in a release that matches no calls with subqueries. An unmatched one is negative. */
-    private final List<Integer> legacyKeyIndexes = new ArrayList<>();
 
     private @Nullable List<Integer> distinctOn;
 
@@ -106,7 +104,6 @@ final class SelectList {
     }
 
     private int addKey(ExpressionSyntax syntax, ExpressionBinder binder, String clauseName, boolean ordered) {
-        int repeatedCallCount = context.getRepeatedCallCount();
         int index = findOutputIndex(syntax, clauseName);
         Expression key =
                 index < 0 ? binder.bindTyped(syntax) : new CatalogCalls(binder).findResultOid(expressions.get(index));
@@ -121,7 +118,6 @@ final class SelectList {
             }
         }
         Comparisons.checkComparable(resolveType(index).type(), ordered);
-        legacyKeyIndexes.add(context.getRepeatedCallCount() > repeatedCallCount ? -1 - legacyKeyIndexes.size() : index);
         return index;
     }
 
@@ -152,13 +148,6 @@ final class SelectList {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
                     keys.getFirst().offset());
-        }
-        List<Integer> legacySortIndexes = legacyKeyIndexes.subList(0, orderBy.size());
-        if (keys.isEmpty()
-                ? legacySortIndexes.stream().anyMatch(index -> index < 0)
-                : !startsWithKeys(
-                        legacySortIndexes, legacyKeyIndexes.subList(orderBy.size(), legacyKeyIndexes.size()))) {
-            DefinitionVersions.checkConstruct(context, DefinitionVersions.Construct.DISTINCT_FUNCTION_CALL);
         }
     }
 

@@ -48,7 +48,6 @@ final class SetReturningCalls {
     private static List<Expression> coerceArguments(
             BindContext context, SetFunction function, List<Expression> arguments) {
         List<Expression> coerced = context.getCoercions().coerceArguments(arguments, function.argumentTypes());
-        DefinitionVersions.checkCall(context, function.name(), coerced);
         return context.getCollations().isAscii(arguments)
                 ? AsciiFunctions.guardPattern(function.name(), coerced)
                 : coerced;

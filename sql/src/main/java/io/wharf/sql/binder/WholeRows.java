@@ -87,7 +87,6 @@ final class WholeRows {
             throw WharfException.createUnsupported("ordering whole-row references");
         }
         if (isNullLiteral(left) || isNullLiteral(right)) {
-            DefinitionVersions.checkConstruct(binder.getContext(), DefinitionVersions.Construct.WHOLE_ROW_BESIDE_NULL);
             if (!symbol.startsWith("IS")) {
                 return Coercions.createNull(SqlType.BOOLEAN);
             }

@@ -23,9 +23,6 @@ public final class JsonPathTokens {
             Pattern.DOTALL);
     private static final Pattern ESCAPE =
             Pattern.compile("\\\\(?:x(\\p{XDigit}{2})|u(\\p{XDigit}{4})|u\\{(\\p{XDigit}{1,6})}|(.))", Pattern.DOTALL);
-    private static final Pattern JSON_TOKEN = Pattern.compile(
-            "\"(?:[^\"\\\\\\x00-\\x1f]++|\\\\[\"\\\\/bfnrt]|\\\\u\\p{XDigit}{4})*+\"|\\d+(?:\\.\\d+)?(?:[eE][+-]?\\d+)?"
-                    + "|\\$?[\\p{L}_][\\p{L}\\d_]*|[=!<>]=|<>|&&|\\|\\||\\*\\*|\\p{Punct}");
     private static final String CONTROL_LETTERS = "bfnrtv";
     private static final String CONTROL_CHARACTERS = "\b\f\n\r\t\013";
 
@@ -39,11 +36,6 @@ public final class JsonPathTokens {
                 .filter(token -> !token.startsWith("/*"))
                 .limit(maxCount)
                 .toList();
-    }
-
-    /** Returns whether the path {@code text} has only operators, names of letters and digits, and the strings and numbers of JSON. */
-    public static boolean hasOnlyJsonTokens(String text) {
-        return TOKEN.matcher(text).results().map(MatchResult::group).allMatch(JSON_TOKEN.asMatchPredicate());
     }
 
     static boolean isNumber(String token) {

@@ -2,7 +2,6 @@ package io.wharf.table.index;
 
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
@@ -11,7 +10,6 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.table.TableStorage;
 import io.wharf.table.run.KeyFields;
 import io.wharf.table.run.KeyWriter;
 import java.nio.charset.StandardCharsets;
@@ -120,13 +118,6 @@ public final class IndexLayout {
     /** Returns the cluster format version below which a release may compute other entries than this one, or 0 if none does. */
     public int getEvaluatorVersion() {
         return definition.hasExpressions() && isStorable() ? getProgram().getEvaluatorVersion() : 0;
-    }
-
-    /** Returns whether the index is storable, and all releases that the cluster's format allows can read and compute its entries. */
-    public boolean isWritable(TableStorage storage) {
-        return storage.getClusterFormat().allowsFeature(FormatFeature.STORED_INDEXES)
-                && isStorable()
-                && storage.getClusterFormat().getVersion() >= getEvaluatorVersion();
     }
 
     /** Throws 0A000 unless {@link #isStorable}. */

@@ -39,7 +39,7 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
         return (!index.layout().isPrimaryKey()
                         || !index.isEmpty()
                         || PrimaryKeyRuns.areWorthBuilding(state.getStorage(), getTable()))
-                && index.layout().isWritable(state.getStorage());
+                && index.layout().isStorable();
     }
 
     /** Returns the task that uploads the next step of a build or merge of the index {@code layoutId}, or empty if none is due. */

@@ -1,11 +1,6 @@
 package io.wharf.table.write;
 
-import io.wharf.common.ClusterFormat;
-import io.wharf.common.FormatFeature;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.InternalChars;
-import io.wharf.data.LargeNumerics;
-import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -25,7 +20,6 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -48,27 +42,6 @@ final class ConstraintChecks {
         }
         if (failingColumn != null) {
             throw TableErrors.createNotNullViolation(table, failingColumn, rows, failingRow);
-        }
-    }
-
-    /** Throws 55000 if a release that {@code format} admits would misread a value of {@code rows}. */
-    static void checkClusterFormat(RowBatch rows, ClusterFormat format) {
-        if (!format.allowsFeature(FormatFeature.LARGE_NUMERICS)
-                && rows.columns().stream()
-                        .filter(column -> SqlType.NUMERIC.equals(
-                                Objects.requireNonNullElse(column.getType().elementType(), column.getType())))
-                        .anyMatch(column -> IntStream.range(0, rows.rowCount())
-                                .mapToObj(column::getValue)
-                                .anyMatch(LargeNumerics::containsLarge))) {
-            format.requireFeature(FormatFeature.LARGE_NUMERICS);
-        }
-        if (!format.allowsFeature(FormatFeature.NON_ASCII_INTERNAL_CHARS)
-                && rows.columns().stream()
-                        .filter(column -> InternalChars.isBaseTypeOf(column.getType()))
-                        .anyMatch(column -> IntStream.range(0, rows.rowCount())
-                                .mapToObj(column::getValue)
-                                .anyMatch(InternalChars::containsHighByte))) {
-            format.requireFeature(FormatFeature.NON_ASCII_INTERNAL_CHARS);
         }
     }
 

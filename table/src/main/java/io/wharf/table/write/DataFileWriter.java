@@ -304,7 +304,7 @@ final class DataFileWriter implements AutoCloseable {
                         content.batches()))
                 .thenCompose(writer -> writeFile(writer, content));
         for (IndexLayout layout : writesRuns ? IndexLayout.listLayouts(table) : List.<IndexLayout>of()) {
-            if (!layout.isPrimaryKey() && layout.isWritable(storage)) {
+            if (!layout.isPrimaryKey() && layout.isStorable()) {
                 encoding = encoding.thenCombine(
                         submitStep(() -> RunBuilder.indexFile(
                                 scope,

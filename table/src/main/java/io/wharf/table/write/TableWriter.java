@@ -2,7 +2,6 @@ package io.wharf.table.write;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import io.wharf.common.FormatFeature;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.ParquetFiles;
@@ -31,9 +30,7 @@ import io.wharf.table.state.TableState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
@@ -143,9 +140,6 @@ public final class TableWriter implements AutoCloseable {
     public BitSet appendRows(RowBatch rows) {
         ConstraintChecks.checkNotNull(original.getDefinition(), rows);
         ParquetFiles.checkWritable(rows);
-        ConstraintChecks.checkClusterFormat(rows, storage.getClusterFormat());
-        checkDomainNulls(index -> rows.getColumn(index).getNulls() != null
-                && IntStream.range(0, rows.rowCount()).anyMatch(rows.getColumn(index)::isNull));
         if (policy == RepeatedKeyPolicy.SKIP && !arbiters.isEmpty()) {
             return appendRowsWithNewKeys(rows);
         }
@@ -159,31 +153,13 @@ public final class TableWriter implements AutoCloseable {
      * whose primary keys they keep. In the columns {@code inheritedIndexes}, none of which is indexed, a NULL stands for the old value.
      */
     public void updateRows(RowBatch rows, int[] rowIndexes, long[] addresses, BitSet inheritedIndexes) {
-        storage.getClusterFormat().requireFeature(FormatFeature.PARTIAL_ROWS);
         PartialUpdate update = new PartialUpdate(original, rows, rowIndexes, addresses, inheritedIndexes);
         update.findRowWithRequiredNull().ifPresent(row -> ConstraintChecks.checkNotNull(original.getDefinition(), row));
         ParquetFiles.checkWritable(update.getStoredValues());
-        ConstraintChecks.checkClusterFormat(update.getStoredValues(), storage.getClusterFormat());
-        checkDomainNulls(index ->
-                !inheritedIndexes.get(index) && IntStream.of(rowIndexes).anyMatch(rows.getColumn(index)::isNull));
         fileWriter.appendPartialRows(fileWriter.completeRows(
                 update.getRows(), row -> original.getCounters().replacesFinalRow(row)));
         rowCountChange += rowIndexes.length;
         hasPartialRows = true;
-    }
-
-    /**
-     * Throws 55000 if the cluster format admits a release that could not update a new row, because it tests each domain at each write.
-     * {@code storesNull} tells whether the column at an index gets a NULL.
-     */
-    private void checkDomainNulls(IntPredicate storesNull) {
-        List<ColumnDefinition> columns = original.getDefinition().columns();
-        if (!storage.getClusterFormat().allowsFeature(FormatFeature.NULL_IN_DOMAIN)
-                && IntStream.range(0, columns.size())
-                        .filter(index -> workspace.getSnapshot().getCatalog().hasNotNullDomain(columns.get(index)))
-                        .anyMatch(storesNull)) {
-            storage.getClusterFormat().requireFeature(FormatFeature.NULL_IN_DOMAIN);
-        }
     }
 
     /** Inserts the live rows of {@code chunk}, which is a segment of another table with {@code sourceColumns}. */

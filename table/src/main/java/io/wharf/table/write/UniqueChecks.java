@@ -1,6 +1,5 @@
 package io.wharf.table.write;
 
-import io.wharf.common.FormatFeature;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.RowReader;
@@ -139,7 +138,6 @@ record UniqueChecks(TableStorage storage, TableState table) {
         for (StoredIndex index : table.getIndexes().listUniqueIndexes()) {
             IndexLayout layout = index.layout();
             if (previous.findIndex(layout.getId()) == null || !layout.isStorable()) {
-                scope.storage().getClusterFormat().requireFeature(FormatFeature.STORED_INDEXES);
                 layout.requireStorable();
                 result = indexStagedFiles(
                         scope, result.withIndexes(result.getIndexes().markUncommitted(layout.getId())), layout);

@@ -3,7 +3,6 @@ package io.wharf.table.write;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
-import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
 import io.wharf.data.ColumnDefinition;
@@ -250,9 +249,7 @@ public final class Workspace {
     /** As {@link #cloneRows} from a past version. If a VACUUM FULL may have run since, it keeps only live values in files, index runs and the definition. */
     public Workspace restoreRows(long targetId, DatabaseState past, long sourceId) {
         TableState current = base.findTableState(sourceId);
-        boolean mayBeErased = current == null
-                || current.getCounters().fencesAnyVersion(List.of(past.getVersion()))
-                || !scope.storage().getClusterFormat().allowsFeature(FormatFeature.BASE_FENCE);
+        boolean mayBeErased = current == null || current.getCounters().fencesAnyVersion(List.of(past.getVersion()));
         TableState replaced = base.findTableState(targetId);
         boolean isFenced = replaced != null && replaced.getCounters().fencesAnyVersion(List.of(past.getVersion()));
         Workspace filled = mayBeErased || isFenced
@@ -421,7 +418,7 @@ public final class Workspace {
         for (long tableId : schemaChanges.isEmpty() ? Set.<Long>of() : stagedTables.keySet()) {
             TableIndexes indexes = view.getTableState(tableId).getIndexes();
             for (StoredIndex index : indexes.listUncommittedIndexes()) {
-                if (index.isEmpty() || !index.layout().isWritable(base.getStorage())) {
+                if (index.isEmpty() || !index.layout().isStorable()) {
                     continue;
                 }
                 if (getStagedTable(tableId).replacesRows()) {
