@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.wharf</groupId>
   <artifactId>wharf</artifactId>
-  <version>0.1.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A data warehouse in which isolated compute groups share one copy of the data.</description>
 

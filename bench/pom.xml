@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.wharf</groupId>
     <artifactId>wharf</artifactId>
-    <version>0.1.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>wharf-bench</artifactId>
   <description>Workloads that run through JDBC against Wharf or PostgreSQL.</description>

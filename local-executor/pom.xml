@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.wharf</groupId>
     <artifactId>wharf</artifactId>
-    <version>0.1.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>wharf-local-executor</artifactId>
   <description>Execution of plans in Java.</description>

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks a test that asserts the correct behavior, and is expected to fail because of one of the README's known issues. It is
- * reported as skipped if it fails with {@link #failurePattern}, or passes, as a race can. Any other failure is reported.
+ * Marks a test that asserts the correct behavior, and is expected to fail because of an entry of docs/known-issues.md. It is
+ * reported as skipped if it fails with {@link #failurePattern}. Any other failure is reported, and so is a pass.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)
@@ -23,28 +23,32 @@ public @interface KnownIssue {
     /** A regular expression that occurs in the expected failure's class name or message. */
     String failurePattern();
 
+    /** Whether the failure depends on timing. A pass is then reported as skipped, and bin/test lists it at its end. */
+    boolean isIntermittent() default false;
+
     final class Interceptor implements InvocationInterceptor {
         @Override
         public void interceptTestMethod(
                 Invocation<Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context)
                 throws Throwable {
-            String failurePattern =
-                    method.getExecutable().getAnnotation(KnownIssue.class).failurePattern();
-            String outcome = "did not show in this run";
+            KnownIssue issue = method.getExecutable().getAnnotation(KnownIssue.class);
+            String name = method.getExecutable().getName();
             try {
                 invocation.proceed();
             } catch (AssertionError | Exception failure) {
-                if (!Pattern.compile(failurePattern, Pattern.DOTALL)
+                if (!Pattern.compile(issue.failurePattern(), Pattern.DOTALL)
                         .matcher(failure.toString())
                         .find()) {
                     throw failure;
                 }
-                outcome = "failed as expected with " + failurePattern;
+                throw new TestAbortedException(
+                        "Known issue %s failed as expected with %s".formatted(name, issue.failurePattern()));
             }
-            String message =
-                    "Known issue %s %s".formatted(method.getExecutable().getName(), outcome);
-            System.out.println(message);
-            throw new TestAbortedException(message);
+            if (issue.isIntermittent()) {
+                throw new TestAbortedException("Known issue %s did not show in this run".formatted(name));
+            }
+            throw new AssertionError(
+                    "%s passes: remove its @KnownIssue and its entry in docs/known-issues.md".formatted(name));
         }
 
         @Override

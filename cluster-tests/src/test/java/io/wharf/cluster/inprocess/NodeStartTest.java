@@ -69,7 +69,7 @@ class NodeStartTest extends InProcessCluster {
 
     /** The ticker advances only when it is read, so the wait does not depend on the machine's speed. */
     @Test
-    @KnownIssue(failurePattern = "the wait before the registration")
+    @KnownIssue(isIntermittent = true, failurePattern = "the wait before the registration")
     void registersBeforeTheFailureTimeoutAfterAllNodesHaveCrashed() {
         InProcessNode crashed = startNode("ingest-0");
         crashed.createCounters(DATABASE);

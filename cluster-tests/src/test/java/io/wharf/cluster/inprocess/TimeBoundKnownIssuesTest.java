@@ -71,7 +71,7 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the end of the read after its statement")
+    @KnownIssue(isIntermittent = true, failurePattern = "the end of the read after its statement")
     void endsTheLoadOfAKeyIndexWithItsStatement() {
         assertReadEndsWithItsStatement(table -> () -> {
             try (PinnedSnapshot snapshot = table.acquireSnapshot()) {

@@ -89,7 +89,7 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "cannot send a transaction")
+    @KnownIssue(isIntermittent = true, failurePattern = "cannot send a transaction")
     void appliesAnOpenTransactionWhoseSuccessorHasANarrowerFilter() throws SQLException {
         executeOnSource("CREATE PUBLICATION extra FOR TABLE items");
         alterSubscription("ENABLE");
@@ -282,7 +282,7 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "cannot send a transaction")
+    @KnownIssue(isIntermittent = true, failurePattern = "cannot send a transaction")
     void appliesAnOpenTransactionOfTwoPublicationsWhoseSuccessorGotANarrowerFilterBeforeIt() throws SQLException {
         executeOnSource("CREATE PUBLICATION extra FOR TABLE items");
         alterSubscription("ADD PUBLICATION extra WITH (copy_data = false)");
@@ -304,7 +304,7 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the number of failed streams")
+    @KnownIssue(isIntermittent = true, failurePattern = "the number of failed streams")
     void opensNoStreamForEachTransactionAfterAnAddedPublicationIsDropped() throws SQLException {
         int transactionCount = 40;
         executeOnSource("CREATE PUBLICATION intermediate FOR TABLE markers, orders");

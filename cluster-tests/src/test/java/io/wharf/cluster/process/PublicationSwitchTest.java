@@ -113,7 +113,7 @@ class PublicationSwitchTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "all replication slots are in use")
+    @KnownIssue(isIntermittent = true, failurePattern = "all replication slots are in use")
     void verifiesTheLastTransactionWithoutAFreeSlot() throws Exception {
         copySlotAndEnable();
         try (Connection older = postgres.connect(databaseName)) {
@@ -139,7 +139,7 @@ class PublicationSwitchTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "temp_file_limit")
+    @KnownIssue(isIntermittent = true, failurePattern = "temp_file_limit")
     void replacesDroppedPublicationsWithinTheTemporaryFileLimit() throws SQLException {
         executeOnSource("ALTER DATABASE %s SET temp_file_limit = '1MB'".formatted(databaseName));
         executeOnSource("CREATE PUBLICATION second FOR TABLE markers");

@@ -170,7 +170,7 @@ class QueryKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "statement timeout|allocate|memory")
+    @KnownIssue(isIntermittent = true, failurePattern = "statement timeout|allocate|memory")
     void existsWithTwoInequalitiesStopsAtFirstMatch() throws SQLException {
         assertThat(queryValue("""
                 WITH t AS (SELECT i AS id, i % 2 AS k FROM generate_series(1, 1000000) i)

@@ -33,7 +33,7 @@ class SharedCoreTest {
 
     @Test
     @EnabledIf("canPinProcesses")
-    @KnownIssue(failurePattern = "the latency beside a busy group")
+    @KnownIssue(isIntermittent = true, failurePattern = "the latency beside a busy group")
     void keepsTheLatencyOfAGroupBesideABusyOne(@TempDir Path directory) throws Exception {
         List<Integer> coreIds = Machine.readMachine().coreIds();
         AtomicBoolean isFinished = new AtomicBoolean();

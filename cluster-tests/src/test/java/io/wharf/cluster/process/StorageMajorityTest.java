@@ -26,7 +26,7 @@ class StorageMajorityTest {
     private static final String WRITES_RESUME = "writes resume within 15 s";
 
     @Test
-    @KnownIssue(failurePattern = WRITES_RESUME)
+    @KnownIssue(isIntermittent = true, failurePattern = WRITES_RESUME)
     void servesWithoutTheOnlyWitnessAndOneNode(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
             cluster.killNode("witness");
@@ -37,7 +37,7 @@ class StorageMajorityTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = WRITES_RESUME)
+    @KnownIssue(isIntermittent = true, failurePattern = WRITES_RESUME)
     void servesAfterTheExcludedNodeAndOneOtherRestart(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, "ingest")) {
             cluster.killNode("storage-0");
@@ -90,7 +90,7 @@ class StorageMajorityTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "no storage majority completed the request for key missed")
+    @KnownIssue(isIntermittent = true, failurePattern = "no storage majority completed the request for key missed")
     void readsKeyThatANodeWithoutAnyReserveMissed(@TempDir Path directory) throws Exception {
         try (LocalStorageCluster cluster = new LocalStorageCluster(directory, 3)) {
             cluster.stopNode(0);

@@ -489,7 +489,7 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "no longer has that value")
+    @KnownIssue(isIntermittent = true, failurePattern = "no longer has that value")
     void readsARenamedLargeColumnAfterAnotherColumnIsAdded() throws Exception {
         subscribeToFilteredOrders();
         executeOnSource("UPDATE orders SET tenant = 2");
@@ -501,7 +501,7 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "no longer has that value")
+    @KnownIssue(isIntermittent = true, failurePattern = "no longer has that value")
     void readsAnAlteredLargeColumnAfterAnEarlierColumnIsRenamed() throws Exception {
         subscribeToFilteredOrders();
         executeOnBoth("ALTER TABLE orders ADD size int, ADD body text");
@@ -567,7 +567,7 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the session with the snapshot")
+    @KnownIssue(isIntermittent = true, failurePattern = "the session with the snapshot")
     void endsTheSnapshotOfAPausedOwnerOfADisabledSubscription() throws Exception {
         subscribeToFilteredOrders();
         String ownerId = cluster.getOwnerNode(databaseName);
@@ -972,7 +972,7 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "rows of the new partition")
+    @KnownIssue(isIntermittent = true, failurePattern = "rows of the new partition")
     void appliesChangesOfTheDefaultPartitionToRowsThatANewPartitionHasTakenOver() throws Exception {
         executeOnBoth("""
                 CREATE TABLE orders (id int, month int, state int, PRIMARY KEY (id, month)) PARTITION BY LIST (month);
@@ -1012,7 +1012,7 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "23505")
+    @KnownIssue(isIntermittent = true, failurePattern = "23505")
     void appliesARowWhoseUniqueValueIsTheLaterLargeValueOfAnotherRow() throws Exception {
         String largeValue = "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 500) g)";
         executeOnBoth("""

@@ -88,7 +88,7 @@ class SynchronousPublisherTest extends SubscriptionTestBase {
     }
 
     @Test
-    @KnownIssue(failurePattern = "the commit has returned")
+    @KnownIssue(isIntermittent = true, failurePattern = "the commit has returned")
     void acknowledgesARowThatEntersTheRowFilterAsTheOnlySynchronousStandby() throws Exception {
         setStandbyNames("*");
         Future<?> commit = startBlockedCommit(REPLACEMENT_SQL);

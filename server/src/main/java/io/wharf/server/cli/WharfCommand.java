@@ -28,7 +28,7 @@ import picocli.CommandLine.Command;
         name = "wharf",
         description = "A data warehouse in which isolated compute groups share one copy of the data.",
         mixinStandardHelpOptions = true,
-        version = "Wharf 0.1.0",
+        version = "Wharf 0.7.0",
         scope = CommandLine.ScopeType.INHERIT)
 public final class WharfCommand implements StoreProvider {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
