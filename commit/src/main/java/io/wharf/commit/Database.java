@@ -16,6 +16,7 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -30,6 +31,7 @@ public final class Database {
     private final OutcomeResolver resolver;
     private final OutcomeArchive archive;
     private final DatabaseHistory history;
+    private final AtomicLong lastClientVersion = new AtomicLong();
     private final Function<DatabaseRecord, Database> databaseLookup;
 
     Database(DatabaseRecord record, NodeServices node, Function<DatabaseRecord, Database> databaseLookup) {
@@ -136,10 +138,17 @@ public final class Database {
         return runClientCommit(() -> commitMaintenance(changes));
     }
 
+    /** Returns the newest version that a client has committed through this node, or 0. */
+    public long getLastClientVersion() {
+        return lastClientVersion.get();
+    }
+
     /** A client's refused write lets this node take the database from an owner that is unreachable and idle. */
     private long runClientCommit(LongSupplier commit) {
         try {
-            return commit.getAsLong();
+            long version = commit.getAsLong();
+            lastClientVersion.accumulateAndGet(version, Math::max);
+            return version;
         } catch (WharfException e) {
             if (e.getSqlState() == SqlState.CANNOT_CONNECT_NOW) {
                 node.membership().recordRefusedWrite(record.id());

@@ -37,6 +37,10 @@ public record ExecutionContext(
         return withInputs(_ -> List.of(rows));
     }
 
+    public ExecutionContext withSnapshot(DatabaseSnapshot otherSnapshot) {
+        return new ExecutionContext(otherSnapshot, parameters, inputs, session, cancellation, pagedInputs);
+    }
+
     public ExecutionContext withInputs(Function<String, List<RowBatch>> otherInputs) {
         return new ExecutionContext(snapshot, parameters, otherInputs, session, cancellation, pagedInputs);
     }

@@ -6,6 +6,12 @@ import io.wharf.data.SchemaCatalog;
 public interface DatabaseSnapshot {
     long getVersion();
 
+    /** Returns the version of the database that has the table. It differs from {@link #getVersion()} only for a table of another database. */
+    long getVersion(long tableId);
+
+    /** Returns whether both tables belong to one database. */
+    boolean areInSameDatabase(long firstTableId, long secondTableId);
+
     /** Returns the catalog. It keeps its identity until DDL changes it. */
     SchemaCatalog getCatalog();
 

@@ -16,6 +16,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.engine.transaction.SessionDatabase;
+import io.wharf.engine.transaction.SnapshotHolder;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.BoundStatement;
@@ -29,6 +30,7 @@ import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -87,19 +89,56 @@ public final class SessionAccess {
         snapshots.acquireSnapshot(true).close();
     }
 
-    private SessionAccess(SessionAccess login, AccessPolicy policy, Role role, boolean isOwnerAccess) {
+    private SessionAccess(
+            SessionAccess login, SessionDatabase snapshots, AccessPolicy policy, Role role, boolean isOwnerAccess) {
         this.login = login;
         this.isOwnerAccess = isOwnerAccess;
         this.policies = login.policies;
-        this.snapshots = login.snapshots;
-        this.database = login.database;
+        this.snapshots = snapshots;
+        this.database = Securable.createForDatabase(
+                snapshots.getDatabase().getId(), snapshots.getDatabase().getName());
         this.groupName = login.groupName;
         this.temporarySchemaFilter = isOwnerAccess ? _ -> false : login.temporarySchemaFilter;
-        this.predatesMigration = login.predatesMigration;
+        this.predatesMigration = snapshots.equals(login.snapshots)
+                ? login.predatesMigration
+                : AccessMigration.isPending(policy, database);
         this.roleId = role.id();
         this.principal = new Principal(policy, role.name(), login.principal.getRoleName());
         // A snapshot that is already open may predate the user's membership, so it counts as taken without rights.
         this.snapshotPrincipal = new Principal(AccessPolicy.EMPTY, role.name());
+    }
+
+    /** Returns the access of this role to another database, which it only reads. It checks nothing; see {@link #requireConnect}. */
+    public SessionAccess openOtherDatabase(SessionDatabase other) {
+        Principal user = getCurrentPrincipal();
+        return new SessionAccess(
+                login == null ? this : login,
+                other,
+                user.getPolicy(),
+                RoleEditor.getRole(user.getPolicy(), user.getRoleName()),
+                false);
+    }
+
+    /** Throws 42501 unless both this role and the user who logged in may connect to the database of this access. */
+    public void requireConnect() {
+        Consumer<Principal> check = role -> {
+            role.requirePrivilege(database, Privilege.CONNECT);
+            Objects.requireNonNull(login).getPrincipal().requirePrivilege(database, Privilege.CONNECT);
+        };
+        try {
+            check.accept(getPrincipal());
+        } catch (WharfException _) {
+            check.accept(getCurrentPrincipal());
+        }
+        if (predatesMigration) {
+            // The policy may lack lists that only the head of the log has.
+            snapshots.requireHeadConfirmation();
+        }
+    }
+
+    /** Returns whether this is a result of {@link #openOtherDatabase}. */
+    boolean isForOtherDatabase() {
+        return login != null && !login.snapshots.equals(snapshots);
     }
 
     /** Returns the access of this user after SET ROLE. Throws 22023 if the role does not exist, and 42501 without a membership. */
@@ -112,7 +151,7 @@ public final class SessionAccess {
                 .findRole(roleName)
                 .orElseThrow(() -> GrantEditor.createUndefined(SqlState.INVALID_PARAMETER_VALUE, "role", roleName));
         requireMembership(user, roleName, role.id());
-        return role.id().equals(roleId) ? this : new SessionAccess(this, user.getPolicy(), role, false);
+        return role.id().equals(roleId) ? this : new SessionAccess(this, snapshots, user.getPolicy(), role, false);
     }
 
     /**
@@ -135,6 +174,7 @@ public final class SessionAccess {
                         Principal.createDenial("the owner of relation %s has been dropped".formatted(relation.name())));
         SessionAccess access = new SessionAccess(
                 login == null ? this : login,
+                snapshots,
                 owner.getPolicy(),
                 RoleEditor.getRole(owner.getPolicy(), owner.getRoleName()),
                 true);
@@ -184,7 +224,7 @@ public final class SessionAccess {
      * 4 s old, whatever the age of the snapshot. A denial is confirmed on the current policy and the head of the log.
      * Returns the rights with which the check has passed, for which the caller must have selected the statement's policies.
      */
-    public Principal checkStatement(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
+    public Principal checkStatement(BoundStatement statement, SchemaCatalog catalog, SnapshotHolder transaction) {
 
         Principal user = getPrincipal();
         if (!transaction.reusesSnapshot()) {
@@ -302,7 +342,7 @@ public final class SessionAccess {
     }
 
     /** Returns whether the user may read directly everything that {@code statement} reads through views. */
-    public boolean canReadViewSources(BoundStatement statement, SchemaCatalog catalog, Transaction transaction) {
+    public boolean canReadViewSources(BoundStatement statement, SchemaCatalog catalog, SnapshotHolder transaction) {
 
         Principal user = getPrincipal();
         if (user.isSuperuser()
@@ -409,14 +449,14 @@ public final class SessionAccess {
     }
 
     /** A new snapshot can be older than a new membership, so the membership counts only once the catalog is confirmed. */
-    private void advanceSnapshotPrincipal(Principal user, SchemaCatalog catalog, Transaction transaction) {
+    private void advanceSnapshotPrincipal(Principal user, SchemaCatalog catalog, SnapshotHolder transaction) {
         if (user.hasOnlyRolesOf(snapshotPrincipal)
                 || transaction.findBaseCatalog().orElse(catalog).equals(snapshots.getCatalog(true))) {
             snapshotPrincipal = user;
         }
     }
 
-    public CurrentObjects readCurrentObjects(SchemaCatalog catalog, Transaction transaction, boolean confirmHead) {
+    public CurrentObjects readCurrentObjects(SchemaCatalog catalog, SnapshotHolder transaction, boolean confirmHead) {
         return new CurrentObjects(
                 database, catalog, transaction.findBaseCatalog().orElse(catalog), snapshots.getCatalog(confirmHead));
     }

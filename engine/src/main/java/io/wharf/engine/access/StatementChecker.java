@@ -50,7 +50,7 @@ final class StatementChecker {
     }
 
     void checkStatement(BoundStatement statement) {
-        if (!principal.isSuperuser()) {
+        if (!principal.isSuperuser() && !session.isForOtherDatabase()) {
             checkChanges(statement);
         }
         TableDefinition refreshed = CommandQueries.findRefreshedView(statement.command());
@@ -240,7 +240,9 @@ final class StatementChecker {
         for (ColumnDefinition column : scanned.columns()) {
             if (!principal.canReadColumn(objects.getRelation(scanned), column.id())
                     && currentColumns.stream().noneMatch(current -> current.id() == column.id())
-                    && ColumnReads.readsColumn(statement, scanned.id(), column.id())) {
+                    // A plan may scan the table of another database under another id.
+                    && (session.isForOtherDatabase()
+                            || ColumnReads.readsColumn(statement, scanned.id(), column.id()))) {
                 throw Principal.createDenial("permission denied for table " + scanned.name())
                         .withDetail(
                                 "The statement reads a column that was dropped before role \"%s\" was granted SELECT."

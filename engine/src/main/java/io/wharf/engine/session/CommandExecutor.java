@@ -1,7 +1,6 @@
 package io.wharf.engine.session;
 
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -26,11 +25,9 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryProfile;
 import io.wharf.executor.explain.PlanText;
-import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.AccessEdit;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
-import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.cache.ReadStatistics;
@@ -60,13 +57,13 @@ final class CommandExecutor {
         }
         Transaction transaction = session.transactions.getTransaction();
         try {
-            return bindStatement(statement, transaction.peekCatalog(false), parameterTypes);
+            return bindStatement(statement, false, parameterTypes);
         } catch (WharfException e) {
             if (!transaction.canAdvanceSnapshot() || !dependsOnCatalog(e)) {
                 throw e;
             }
         }
-        return bindStatement(statement, transaction.peekCatalog(true), parameterTypes);
+        return bindStatement(statement, true, parameterTypes);
     }
 
     static boolean dependsOnCatalog(WharfException bindError) {
@@ -74,7 +71,8 @@ final class CommandExecutor {
     }
 
     private StatementHandle bindStatement(
-            SharedStatement statement, SchemaCatalog catalog, List<SqlType> parameterTypes) {
+            SharedStatement statement, boolean confirmsHead, List<SqlType> parameterTypes) {
+        SchemaCatalog catalog = session.transactions.getTransaction().peekCatalog(confirmsHead);
         DeclaredParameters declared = DeclaredParameters.resolveTypes(session, statement, parameterTypes, catalog);
         StatementHandle handle = session.bindInEnvironment(
                 catalog,
@@ -86,19 +84,11 @@ final class CommandExecutor {
                         session.database.getDatabase().getId(),
                         environment,
                         declared.types(),
-                        point -> openVersionUnbound(point, catalog)));
+                        new PreparationCatalogs(session, catalog, confirmsHead)));
         if (handle.getLastPlan().getCommand() instanceof Command.Execute execute) {
             handle.adoptResultColumns(session.namedStatements.getStatement(execute.name()));
         }
         return handle;
-    }
-
-    /** Parameters have no values yet, so a point that depends on them is described by the current {@code catalog}. */
-    private SchemaHistory.PastCatalog openVersionUnbound(Plan point, SchemaCatalog catalog) {
-        return Plans.usesParameters(point)
-                ? new SchemaHistory.PastCatalog(0, catalog)
-                : new StatementVersions(session, session.transactions.getTransaction())
-                        .openVersion(point, new StatementContext(session, List.of(), new Cancellation()));
     }
 
     StatementResult executeStatement(
@@ -347,7 +337,7 @@ final class CommandExecutor {
             lines.addAll(query.explainPlan(context));
         }
         boolean showsDetails = !plan.getBoundStatement().uses().hidesRows()
-                && session.getAccess().canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog(), transaction);
+                && run.canReadViewSources(plan.getBoundStatement(), snapshot.getCatalog());
         if (!showsDetails) {
             // The counts, and even the choice of the executor, depend on the rows that a view or a policy hides.
             lines.subList(write == null ? 0 : 1, lines.size()).clear();

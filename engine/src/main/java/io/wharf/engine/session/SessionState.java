@@ -66,6 +66,7 @@ final class SessionState implements TransactionManager.Listener {
     final Cursors cursors;
     final CurrentValues currentValues = new CurrentValues();
     final ViolationReaders violationReaders = new ViolationReaders();
+    final OtherDatabases otherDatabases = new OtherDatabases(this);
     final CommitDrops commitDrops = new CommitDrops(this);
     /** The changes of database settings, which the transaction applies at its commit. */
     private final List<DatabaseSetting> databaseChanges = new ArrayList<>(0);

@@ -3,6 +3,7 @@ package io.wharf.engine.session;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.memory.MemoryAccount;
+import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.FlushedRows;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotHeapLimit {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotHeapLimit.class);
 
-    private record OpenSnapshot(SessionState session, DatabaseState state, long idleNanos) {}
+    private record OpenSnapshot(SessionState session, SessionDatabase database, DatabaseState state, long idleNanos) {}
 
     private SnapshotHeapLimit() {}
 
@@ -59,8 +61,10 @@ public final class SnapshotHeapLimit {
     /** Running statements come first, the oldest of them before the others. */
     private static List<OpenSnapshot> listSnapshots(Collection<SessionState> sessions) {
         return sessions.stream()
-                .flatMap(session -> session.database.listOpenSnapshots().stream()
-                        .map(state -> new OpenSnapshot(session, state, session.activeStatement.getIdleNanos())))
+                .flatMap(session -> Stream.concat(Stream.of(session.database), session.otherDatabases.streamDatabases())
+                        .flatMap(database -> database.listOpenSnapshots().stream()
+                                .map(state -> new OpenSnapshot(
+                                        session, database, state, session.activeStatement.getIdleNanos()))))
                 .sorted(Comparator.comparingLong(OpenSnapshot::idleNanos)
                         .thenComparingLong(snapshot -> snapshot.state.getVersion()))
                 .toList();
@@ -69,7 +73,7 @@ public final class SnapshotHeapLimit {
     private static Map<Object, Long> measureBuffers(OpenSnapshot snapshot) {
         try {
             return FlushedRows.measureBuffers(
-                    snapshot.state, snapshot.session.database.getDatabase().peekState(0, Duration.ZERO));
+                    snapshot.state, snapshot.database.getDatabase().peekState(0, Duration.ZERO));
         } catch (WharfException e) {
             LOGGER.debug("The database of session {} is not available", snapshot.session.processId, e);
             return Map.of();

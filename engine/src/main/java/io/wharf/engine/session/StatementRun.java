@@ -25,6 +25,7 @@ import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.GeneratedIds;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.AccessEdit;
@@ -80,6 +81,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private @Nullable Principal lastEditUser;
     private @Nullable StatementVersions versions;
     private List<PastTable> pastTables = List.of();
+    private @Nullable StatementDatabases otherDatabases;
 
     StatementRun(SessionState session, StatementHandle statement, List<@Nullable Object> parameters) {
         this(
@@ -229,8 +231,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
         context.setListedColumns(plan.getBoundStatement().listedColumns());
         if (plan.getBoundStatement().uses().hasFalliblePolicy()) {
             context.setViewSourceCheck(() -> false);
-        } else if (!plan.getBoundStatement().viewSourceIds().isEmpty()) {
-            context.setViewSourceCheck(() -> access.canReadViewSources(plan.getBoundStatement(), catalog, transaction));
+        } else if (!plan.getBoundStatement().viewSourceIds().isEmpty() || otherDatabases != null) {
+            context.setViewSourceCheck(() -> canReadViewSources(plan.getBoundStatement(), catalog));
+        }
+        if (otherDatabases != null) {
+            otherDatabases.setBoundStatement(plan.getBoundStatement());
         }
         TableDefinition ownedTable = ownerSelector.findTable(plan, catalog);
         planContext = ownedTable == null ? context : context.createOwnerContext(ownedTable, catalog);
@@ -241,10 +246,19 @@ final class StatementRun implements StatementScope, SchemaHistory {
         return plan;
     }
 
+    /** See {@link SessionAccess#canReadViewSources}. It covers all databases. */
+    boolean canReadViewSources(BoundStatement bound, SchemaCatalog catalog) {
+        return access.canReadViewSources(bound, catalog, transaction)
+                && (otherDatabases == null || otherDatabases.canReadViewSources(bound));
+    }
+
     @Override
     public void checkCurrentRoles() {
         if (lastCheck != null && !lastCheck.user.equals(access.getPrincipal())) {
             Principal user = access.checkStatement(lastCheck.plan.getBoundStatement(), lastCheck.catalog, transaction);
+            if (otherDatabases != null) {
+                otherDatabases.recheckReads(lastCheck.plan.getBoundStatement());
+            }
             if (!hasPoliciesOf(lastCheck.plan, user)) {
                 throw new WharfException(
                         SqlState.SERIALIZATION_FAILURE,
@@ -270,15 +284,18 @@ final class StatementRun implements StatementScope, SchemaHistory {
                 AdministrativeSessions.checkStatement(plan.getBoundStatement(), session.getDatabaseName());
             }
             Principal user;
+            boolean hasSameRoles;
             try {
                 user = access.checkStatement(plan.getBoundStatement(), catalog, transaction);
+                hasSameRoles = otherDatabases == null || otherDatabases.checkReads(plan.getBoundStatement(), user);
             } catch (WharfException denial) {
                 if (hasPoliciesOf(plan, access.getPrincipal())) {
                     throw denial;
                 }
                 continue;
             }
-            if (user.equals(access.confirmPolicyRoles(
+            if (hasSameRoles
+                    && user.equals(access.confirmPolicyRoles(
                             user, plan.getBoundStatement().uses(), confirmsMemberships))
                     && hasPoliciesOf(plan, user)) {
                 lastCheck = new PrivilegeCheck(user, plan, catalog);
@@ -299,8 +316,9 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
-        return planContext.createContext(
+        ExecutionContext created = planContext.createContext(
                 versions == null ? snapshot : versions.addTables(snapshot, pastTables), inputs);
+        return otherDatabases == null ? created : otherDatabases.addTables(created);
     }
 
     @Override
@@ -385,6 +403,19 @@ final class StatementRun implements StatementScope, SchemaHistory {
             versions = new StatementVersions(session, transaction);
         }
         return versions.openVersion(point, context);
+    }
+
+    @Override
+    public SchemaHistory.DatabaseCatalog openDatabase(String databaseName) {
+        if (otherDatabases == null) {
+            otherDatabases = new StatementDatabases(
+                    session,
+                    access,
+                    transaction,
+                    !CommandQueries.listWrites(statement.getLastPlan().getCommand())
+                            .isEmpty());
+        }
+        return otherDatabases.openDatabase(databaseName);
     }
 
     @Override

@@ -4,6 +4,8 @@ import com.google.common.base.Suppliers;
 import io.wharf.data.SqlType;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.BoundStatement;
+import io.wharf.sql.binder.DatabaseReads;
+import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.PlanSizes;
@@ -27,14 +29,24 @@ public final class BoundPlan {
     }
 
     /** Returns whether binding in {@code other}, of the same database, would yield this plan again. */
-    boolean isValidFor(BindEnvironment other) {
+    boolean isValidFor(BindEnvironment other, SchemaHistory history) {
         return bound.cacheable()
                 && environment.catalog().equals(other.catalog())
                 && environment.searchPath().equals(other.searchPath())
                 && environment.timeZone().equals(other.timeZone())
                 && environment.minInheritedColumnCount() == other.minInheritedColumnCount()
                 && environment.literalTimeZone().equals(other.literalTimeZone())
-                && bound.uses().isValidFor(other.roles());
+                && bound.uses().isValidFor(other.roles())
+                && hasCurrentOtherCatalogs(history);
+    }
+
+    private boolean hasCurrentOtherCatalogs(SchemaHistory history) {
+        for (DatabaseReads reads : bound.otherDatabases()) {
+            if (!history.openDatabase(reads.databaseName()).equals(reads.catalog())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     List<SqlType> getDeclaredTypes() {

@@ -145,16 +145,16 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
                         : e.withPosition(e.getPosition() + syntax.source().codePointCount(0, syntax.startOffset()));
             }
         }
-        BoundPlan plan = findPlan(environment, declaredTypes);
+        BoundPlan plan = findPlan(environment, declaredTypes, history);
         if (plan != null) {
             return plan;
         }
         bindLock.lock();
         try {
-            plan = findPlan(environment, declaredTypes);
+            plan = findPlan(environment, declaredTypes, history);
             if (plan == null) {
                 plan = bindPlan(environment, List.copyOf(declaredTypes), history, stalePlan);
-                cachePlan(plan, environment);
+                cachePlan(plan, environment, history);
             }
             return plan;
         } finally {
@@ -173,9 +173,10 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         };
     }
 
-    private @Nullable BoundPlan findPlan(BindEnvironment environment, List<SqlType> declaredTypes) {
+    private @Nullable BoundPlan findPlan(
+            BindEnvironment environment, List<SqlType> declaredTypes, SchemaHistory history) {
         for (BoundPlan plan : plans) {
-            if (plan.getDeclaredTypes().equals(declaredTypes) && plan.isValidFor(environment)) {
+            if (plan.getDeclaredTypes().equals(declaredTypes) && plan.isValidFor(environment, history)) {
                 return plan;
             }
         }
@@ -199,7 +200,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
         return new BoundPlan(environment, declaredTypes, bound, queries);
     }
 
-    private void cachePlan(BoundPlan plan, BindEnvironment environment) {
+    private void cachePlan(BoundPlan plan, BindEnvironment environment, SchemaHistory history) {
         LongConsumer listener = sizeListener;
         if (listener == null || !plan.getBoundStatement().cacheable()) {
             return;
@@ -212,7 +213,7 @@ public final class SharedStatement implements SqlSession.ParsedStatement {
             if (keptPlans.size() < MIN_KEPT_PLAN_COUNT
                     || (keptPlans.size() < MAX_PLAN_COUNT
                             && totalBytes <= MAX_PLAN_BYTES
-                            && oldPlan.isValidFor(environment))) {
+                            && oldPlan.isValidFor(environment, history))) {
                 keptPlans.add(oldPlan);
             } else {
                 addedBytes -= oldPlan.estimateSizeBytes();

@@ -287,7 +287,7 @@ public final class StatementHandle implements SqlSession.PreparedStatement {
     /** Returns the plan for {@code sessionEnvironment}, after a new binding if the last one is stale. */
     public BoundPlan refreshPlan(BindEnvironment sessionEnvironment, SchemaHistory history) {
         BindEnvironment environment = sessionEnvironment.withLiteralTimeZone(literalTimeZone);
-        if (!plan.isValidFor(environment)) {
+        if (!plan.isValidFor(environment, history)) {
             BoundPlan newPlan = rebindPlan(environment, history);
             requireResultColumns(newPlan.getQueries().getResultColumns());
             if (planListener != null) {

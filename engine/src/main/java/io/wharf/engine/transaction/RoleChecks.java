@@ -1,5 +1,6 @@
 package io.wharf.engine.transaction;
 
+import com.google.common.collect.Lists;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.sql.binder.BoundStatement;
@@ -20,7 +21,14 @@ final class RoleChecks {
     void addCheck(BoundPlan plan, StatementScope scope) {
         BoundStatement statement = plan.getBoundStatement();
         checks.putIfAbsent(
-                List.of(scope.getRoleId(), describeAccess(plan), statement.uses(), statement.literalSchemaNames()),
+                List.of(
+                        scope.getRoleId(),
+                        describeAccess(plan),
+                        statement.uses(),
+                        statement.literalSchemaNames(),
+                        Lists.transform(
+                                statement.otherDatabases(),
+                                reads -> reads.statement().uses())),
                 scope::checkCurrentRoles);
     }
 

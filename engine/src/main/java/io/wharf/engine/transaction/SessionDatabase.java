@@ -51,6 +51,18 @@ public final class SessionDatabase {
         this.admission = writeAdmission.getCommitAdmission(database.getId());
     }
 
+    /** Returns the access through which this session reads {@code other}. Its first snapshot includes every earlier commit. */
+    public SessionDatabase openOtherDatabase(WriteAdmission writeAdmission, Database other) {
+        SessionDatabase reader = new SessionDatabase(writeAdmission, other, other.getName(), combiners);
+        reader.requireHeadConfirmation();
+        return reader;
+    }
+
+    /** Makes each later snapshot include the commits that any session has made through this node so far. */
+    public void observeNodeCommits() {
+        observeVersion(database.getLastClientVersion());
+    }
+
     /** Returns the name to which the client connected. In an administrative session, it is not that of {@link #getDatabase}. */
     public String getName() {
         return name;

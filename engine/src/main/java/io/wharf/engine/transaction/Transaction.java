@@ -37,7 +37,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The snapshot and the uncommitted changes of one transaction. One thread uses it. */
-public final class Transaction {
+public final class Transaction implements SnapshotHolder {
 
     /** Later statements free the rows that they have read, which no budget counts. */
     private static final int MAX_PREFETCHED_STATEMENT_COUNT = 64;
@@ -57,6 +57,7 @@ public final class Transaction {
     private final List<@Nullable Workspace> savedChanges = new ArrayList<>(0);
 
     private final PastVersions pastVersions;
+    private final OtherSnapshots otherSnapshots = new OtherSnapshots();
 
     /** The size of {@link #reservation} at the last savepoint. */
     private long savedBytes;
@@ -125,7 +126,7 @@ public final class Transaction {
         return hasChanges() && stagedOnlyAccessEdits;
     }
 
-    /** Returns the catalog of the snapshot without the transaction's own changes, or empty before the first snapshot. */
+    @Override
     public Optional<SchemaCatalog> findBaseCatalog() {
         return Optional.ofNullable(pin).map(snapshot -> snapshot.getState().getCatalog());
     }
@@ -133,21 +134,7 @@ public final class Transaction {
     public void changeMode(Command.TransactionMode mode) {
         IsolationLevel newLevel = Objects.requireNonNullElse(mode.isolationLevel(), isolationLevel);
         boolean newReadOnly = Objects.requireNonNullElse(mode.readOnly(), readOnly);
-        if (pin != null && newLevel != isolationLevel) {
-            throw new WharfException(
-                    SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called before any query");
-        }
-        if (!savedChanges.isEmpty() && (newLevel != isolationLevel || (readOnly && !newReadOnly))) {
-            throw new WharfException(
-                    SqlState.ACTIVE_SQL_TRANSACTION,
-                    newLevel != isolationLevel
-                            ? "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction"
-                            : "cannot set transaction read-write mode inside a read-only transaction");
-        }
-        if (pin != null && readOnly && !newReadOnly) {
-            throw new WharfException(
-                    SqlState.ACTIVE_SQL_TRANSACTION, "transaction read-write mode must be set before any query");
-        }
+        describeMode().checkChange(newLevel, newReadOnly);
         isolationLevel = newLevel;
         readOnly = newReadOnly;
     }
@@ -194,7 +181,7 @@ public final class Transaction {
         return pin == null || renewsSnapshot || isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0;
     }
 
-    /** Returns whether the current statement has the snapshot of an earlier one, which can be of any age. */
+    @Override
     public boolean reusesSnapshot() {
         return snapshotReused;
     }
@@ -314,16 +301,11 @@ public final class Transaction {
 
     /** Throws unless {@link #importSnapshot} may be called. */
     public void checkSnapshotImport() {
-        if (pin != null || !savedChanges.isEmpty()) {
-            throw new WharfException(
-                    SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION SNAPSHOT must be called before any query");
-        } else if (isolationLevel.compareTo(IsolationLevel.READ_COMMITTED) <= 0) {
-            throw new WharfException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ");
-        } else if (!readOnly) {
-            throw WharfException.createUnsupported("SET TRANSACTION SNAPSHOT in a transaction that is not READ ONLY");
-        }
+        describeMode().checkSnapshotImport();
+    }
+
+    private ModeRules describeMode() {
+        return new ModeRules(isolationLevel, readOnly, pin != null, !savedChanges.isEmpty());
     }
 
     public void importSnapshot(long version) {
@@ -336,6 +318,26 @@ public final class Transaction {
     /** Returns the state at {@code version}, which stays pinned until the transaction ends. */
     public DatabaseState pinPastVersion(long version) {
         return pastVersions.pinVersion(version);
+    }
+
+    /** Returns the snapshot of {@code other} for a statement that starts now. {@code isWrite} is whether that changes this transaction's database. */
+    public OtherSnapshots.Use pinOtherDatabase(SessionDatabase other, boolean isWrite) {
+        OtherSnapshots.checkIsolationLevel(isolationLevel, isWrite || hasChanges());
+        if (otherSnapshots.exceedsHeapLimit()) {
+            disableCatchUp("read too many snapshots of other databases");
+        }
+        return otherSnapshots.pinSnapshot(
+                other,
+                isolationLevel,
+                isWrite
+                        || sharesSnapshotWithWrites(!inBlock)
+                        || database.hasLocks()
+                        || settings.getValues().hasStrongReads(),
+                openStreamCount > 0 || mayRerunStatements());
+    }
+
+    public OtherSnapshots getOtherSnapshots() {
+        return otherSnapshots;
     }
 
     /** Frees the heap of the past versions that earlier statements have read. Call it before a statement reads its own. */
@@ -382,6 +384,7 @@ public final class Transaction {
     /** Runs {@code statement} and keeps its changes. If {@code endsTransaction}, it may already commit them. */
     public void stageStatement(WriteStatement statement, boolean endsTransaction) {
         catchUpWithLock();
+        OtherSnapshots.checkIsolationLevel(isolationLevel, otherSnapshots.hasSnapshots());
         staleTables.checkReads(statement.getPlan());
         snapshotReused = !canAdvanceSnapshot();
         boolean accessEdit = statement.getPlan().getCommand() instanceof AccessEdit;
@@ -552,6 +555,7 @@ public final class Transaction {
         if (workspace == null || !workspace.hasChanges()) {
             return;
         }
+        OtherSnapshots.checkIsolationLevel(isolationLevel, otherSnapshots.hasSnapshots());
         roleChecks.runChecks();
         if (deferredChecks.hasPendingChecks() && canAdvanceSnapshot()) {
             advanceSnapshot(true);
@@ -625,6 +629,7 @@ public final class Transaction {
     /** Releases the snapshots and the admitted memory, and forgets the changes. */
     void releaseResources() {
         pastVersions.releasePins();
+        otherSnapshots.releasePins();
         log.disableLog("has ended");
         reads.clearTables();
         savedChanges.clear();

@@ -43,9 +43,10 @@ final class BindContext {
     private static final int BASE_NODE_LIMIT = 1_000_000;
     private static final int NODE_LIMIT_PER_CHARACTER = 4;
 
-    private final BindEnvironment environment;
+    private BindEnvironment environment;
     private final ParameterTypes parameters;
-    private final RelationResolver relations;
+    private RelationResolver relations;
+    private final OtherDatabases otherDatabases;
     private final PastTables pastTables;
     private final Coercions coercions = new Coercions(this);
     private final ColumnUses columnUses = new ColumnUses();
@@ -101,6 +102,7 @@ final class BindContext {
         this.objectCatalog = environment.catalog();
         this.zonedLiterals = new ZonedLiterals(environment.literalTimeZone());
         this.pastTables = new PastTables(this, history);
+        this.otherDatabases = new OtherDatabases(this, environment, history);
         this.history = history;
         this.source = source;
         this.parameters = new ParameterTypes(parameterTypes);
@@ -118,6 +120,34 @@ final class BindContext {
 
     RelationResolver getRelations() {
         return relations;
+    }
+
+    OtherDatabases getOtherDatabases() {
+        return otherDatabases;
+    }
+
+    /** Runs {@code binder} with the catalog and the resolver of another database in place of the current ones. */
+    <T extends @Nullable Object> T bindInEnvironment(
+            BindEnvironment otherEnvironment, RelationResolver otherRelations, Supplier<T> binder) {
+        BindEnvironment ownEnvironment = environment;
+        RelationResolver ownRelations = relations;
+        SchemaCatalog ownObjectCatalog = objectCatalog;
+        environment = otherEnvironment;
+        relations = otherRelations;
+        objectCatalog = otherEnvironment.catalog();
+        try {
+            return binder.get();
+        } finally {
+            environment = ownEnvironment;
+            relations = ownRelations;
+            objectCatalog = ownObjectCatalog;
+        }
+    }
+
+    /** Returns the database of the current text's relations, or null in a stored text, which may know it by an earlier name. */
+    @Nullable
+    String findDatabaseName() {
+        return isInStoredText() || isInFunction() ? null : environment.databaseName();
     }
 
     /** Records that the statement stores its queries without running them. */
@@ -267,9 +297,10 @@ final class BindContext {
             throw WharfException.createUnsupported("this use of a partition").withHint("Name its partitioned table.");
         }
         chargeNodes(table.columns().size());
-        scannedTableIds.add(table.id());
+        TableDefinition scanned = otherDatabases.recordScan(table);
+        scannedTableIds.add(scanned.id());
         scans.add(new Plan.TableScan(
-                table, createSymbols(table.getColumnTypes()), withRowAddress ? createSymbol(SqlType.BIGINT) : null));
+                scanned, createSymbols(table.getColumnTypes()), withRowAddress ? createSymbol(SqlType.BIGINT) : null));
         columnSymbols.addAll(scans.getLast().columns());
         return scans.getLast();
     }
@@ -323,6 +354,7 @@ final class BindContext {
 
     Plan createSystemScan(TableDefinition table) {
         String name = table.schemaName() + "." + table.name();
+        otherDatabases.checkSystemScan(name);
         inputRelationNames.add(name);
         List<Symbol> columns = createSymbols(table.getColumnTypes());
         columnSymbols.addAll(columns);
@@ -493,6 +525,7 @@ final class BindContext {
 
     /** Returns the overloads of {@code name} in the current text. */
     List<FunctionDefinition> listFunctions(QualifiedName name) {
+        relations.checkObjectName(name);
         return getObjectNames().listFunctions(name.parts());
     }
 

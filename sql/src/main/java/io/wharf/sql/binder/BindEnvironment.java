@@ -25,6 +25,12 @@ public record BindEnvironment(
         this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE);
     }
 
+    /** Returns the environment for the relations of another database, to which the session's search path does not apply. */
+    BindEnvironment withDatabase(String name, SchemaCatalog otherCatalog) {
+        return new BindEnvironment(
+                otherCatalog, name, List.of(), timeZone, literalTimeZone, roles, minInheritedColumnCount);
+    }
+
     public BindEnvironment withLiteralTimeZone(ZoneId zone) {
         return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount);
     }

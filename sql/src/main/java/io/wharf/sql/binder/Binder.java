@@ -45,6 +45,7 @@ public final class Binder {
         if (context.getParameters().isUsedWithoutType()) {
             return bindStatement(statement, environment, resolvedTypes, history);
         }
+        List<DatabaseReads> otherDatabases = context.getOtherDatabases().listReads(command);
         return new BoundStatement(
                 command,
                 resolvedTypes,
@@ -60,7 +61,8 @@ public final class Binder {
                 Set.copyOf(context.getCascadedRelationIds()),
                 List.copyOf(context.getDefinitionPlans()),
                 List.copyOf(context.getListedColumns()),
-                context.getRelations().listUses());
+                context.getRelations().listUses().addPolicies(otherDatabases),
+                otherDatabases);
     }
 
     /** Returns the tables whose indexes {@code command} names. */
@@ -210,6 +212,7 @@ public final class Binder {
         BoundQuery bound = calls.convertArraysToResults(
                 QueryBinder.bindQuery(context, CatalogCalls.convertOutputsToNames(query), outer));
         List<Expression> outputs = bound.outputs().stream()
+                .map(context.getOtherDatabases()::convertEnumToText)
                 .map(output -> calls.convertToResult(output, !query.orderBy().isEmpty()))
                 .toList();
         return new BoundQuery(bound.input(), bound.names(), outputs).toCommand(context);

@@ -25,6 +25,8 @@ import java.util.Set;
  * @param cascadedRelationIds the relations that CASCADE drops because they depend on an object that the text names
  * @param definitionPlans the bound forms of the stored views, defaults and checks that the command uses
  * @param listedColumns for a template, the column that receives each column of the listed rows
+ * @param otherDatabases what it reads in other databases. Their tables are among {@code readTableIds} and their policies among {@code uses},
+ *     but the other components describe only the statement's own database
  */
 public record BoundStatement(
         Command command,
@@ -40,4 +42,5 @@ public record BoundStatement(
         Set<Long> cascadedRelationIds,
         List<Plan> definitionPlans,
         List<ColumnDefinition> listedColumns,
-        RelationUses uses) {}
+        RelationUses uses,
+        List<DatabaseReads> otherDatabases) {}

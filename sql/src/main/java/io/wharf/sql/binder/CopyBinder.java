@@ -101,10 +101,19 @@ final class CopyBinder {
 
     /** Returns the columns to copy, which exclude generated ones. The result is null for all columns of a view or query. */
     private @Nullable List<Identifier> listColumnNames() {
-        if (copy.source() instanceof TableSyntax.NamedTable named
-                && context.getRelations().findRelation(named.name()).orElse(null) instanceof TableDefinition table) {
+        return copy.source() instanceof TableSyntax.NamedTable named
+                ? context.getOtherDatabases().bindInDatabase(named.name(), () -> listColumnNames(named.name()))
+                : listWrittenColumnNames();
+    }
+
+    private @Nullable List<Identifier> listColumnNames(QualifiedName relationName) {
+        if (context.getRelations().findRelation(relationName).orElse(null) instanceof TableDefinition table) {
             return listColumnNames(table);
         }
+        return listWrittenColumnNames();
+    }
+
+    private @Nullable List<Identifier> listWrittenColumnNames() {
         return copy.columnNames().isEmpty() ? null : copy.columnNames();
     }
 

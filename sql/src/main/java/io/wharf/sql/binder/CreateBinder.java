@@ -286,7 +286,8 @@ final class CreateBinder {
     }
 
     Command bindCreateTableAs(SchemaSyntax.CreateTableAs create, UnaryOperator<TableDefinition> completeDefinition) {
-        BoundQuery query = QueryBinder.bindQuery(context, create.query(), Scope.EMPTY);
+        BoundQuery query = context.getOtherDatabases()
+                .convertEnumsToText(QueryBinder.bindQuery(context, create.query(), Scope.EMPTY));
         Plan plan = query.toPlan(context);
         plan.getOutputTypes().forEach(context.getTextForms()::checkType);
         if (plan.getOutputTypes().stream().anyMatch(CatalogVectors::isZeroBased)) {

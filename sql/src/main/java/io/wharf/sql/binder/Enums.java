@@ -37,7 +37,8 @@ record Enums(BindContext context) {
     private Optional<List<String>> findLabels(SqlType type) {
         return context.getObjectCatalog()
                 .findRelation(type.getEnumId())
-                .map(definition -> ((TypeDefinition) definition).labels());
+                .map(definition -> ((TypeDefinition) definition).labels())
+                .or(() -> context.getOtherDatabases().findLabels(type));
     }
 
     /** Returns {@code value}, which is a text or an array of texts, as one of the equally represented {@code type}. */
@@ -186,7 +187,7 @@ record Enums(BindContext context) {
         return new Expression.Constant(LABELS_TYPE, getLabels(type));
     }
 
-    private static Expression convertToText(Expression value) {
+    static Expression convertToText(Expression value) {
         return replaceType(value, value.type().elementType() == null ? SqlType.TEXT : LABELS_TYPE);
     }
 

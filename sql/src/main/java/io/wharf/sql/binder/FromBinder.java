@@ -98,7 +98,8 @@ final class FromBinder {
     /** {@code preceding} holds the items to the left, which a lateral item may refer to. */
     private Source bindTable(TableSyntax table, Namespace preceding) {
         return switch (table) {
-            case TableSyntax.NamedTable named -> bindNamedTable(named);
+            case TableSyntax.NamedTable named ->
+                context.getOtherDatabases().bindInDatabase(named.name(), () -> bindNamedTable(named));
             case TableSyntax.PastTable past -> {
                 PastTable resolved = context.getPastTables().resolveTable(past);
                 Plan.TableScan scan = context.createScan(resolved.getScannedDefinition(), false);
@@ -254,7 +255,7 @@ final class FromBinder {
             case ViewDefinition view -> relations.expandView(view);
             case UserObject object -> throw new IllegalStateException(object.name() + " is not a relation");
         };
-        return nameRelation(name, alias, relation, scan);
+        return nameRelation(name, alias, relation, context.getOtherDatabases().exportRows(scan));
     }
 
     private BoundQuery readVisibleRows(TableDefinition table, Plan.TableScan scan, Privilege... commands) {
@@ -267,7 +268,9 @@ final class FromBinder {
         List<Expression> primaryKey = relation instanceof TableDefinition definition
                 ? definition.primaryKey().stream().map(scan.outputs()::get).toList()
                 : List.of();
-        List<Field> fields = renameFields(context.getRelations().nameColumns(name, relation, scan), alias);
+        List<Field> fields = renameFields(
+                context.getOtherDatabases().exportFields(context.getRelations().nameColumns(name, relation, scan)),
+                alias);
         return new Source(
                 scan.input(),
                 Namespace.of(new Namespace.Relation(
@@ -277,7 +280,8 @@ final class FromBinder {
                         primaryKey,
                         false,
                         RelationResolver.listCurrentFields(relation, scan),
-                        ObjectIdentifiers.findSystemOid(relation))));
+                        ObjectIdentifiers.findSystemOid(relation),
+                        alias == null ? context.findDatabaseName() : null)));
     }
 
     private Source bindFunctionTable(TableSyntax.FunctionTable table, Namespace preceding) {
@@ -367,6 +371,7 @@ final class FromBinder {
                         fields,
                         List.of(),
                         fields.size() == 1,
+                        null,
                         null,
                         null)));
     }

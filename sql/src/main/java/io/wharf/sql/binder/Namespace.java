@@ -29,6 +29,7 @@ record Namespace(List<Relation> relations, List<Field> fields) {
      * @param rowTypeFields the current columns of a table or view, whatever its column aliases and its columns at the
      *     creation of an enclosing view; otherwise null
      * @param systemOid the OID of a system relation, which has the column {@code tableoid}; otherwise null
+     * @param databaseName the database of {@code schemaName}; if null, any qualifier matches
      */
     record Relation(
             String name,
@@ -37,9 +38,10 @@ record Namespace(List<Relation> relations, List<Field> fields) {
             List<Expression> primaryKey,
             boolean scalar,
             @Nullable List<Field> rowTypeFields,
-            @Nullable Long systemOid) {
+            @Nullable Long systemOid,
+            @Nullable String databaseName) {
         Relation(String name, @Nullable String schemaName, List<Field> fields, List<Expression> primaryKey) {
-            this(name, schemaName, fields, primaryKey, false, null, null);
+            this(name, schemaName, fields, primaryKey, false, null, null, null);
         }
 
         /** Returns the columns that {@code *} omits. The first column of a system relation is NULL only where an outer join has no row. */
@@ -75,12 +77,16 @@ record Namespace(List<Relation> relations, List<Field> fields) {
         return relations.stream().anyMatch(relation -> relation.name().equals(name));
     }
 
+    /** An absent name differs from no other. */
+    static boolean areDifferent(@Nullable String first, @Nullable String second) {
+        return first != null && second != null && !first.equals(second);
+    }
+
     Namespace concatenate(Namespace other) {
         for (Relation relation : relations) {
             for (Relation otherRelation : other.relations) {
-                boolean inDifferentSchemas = relation.schemaName() != null
-                        && otherRelation.schemaName() != null
-                        && !relation.schemaName().equals(otherRelation.schemaName());
+                boolean inDifferentSchemas = areDifferent(relation.schemaName(), otherRelation.schemaName())
+                        || areDifferent(relation.databaseName(), otherRelation.databaseName());
                 if (relation.name().equals(otherRelation.name()) && !inDifferentSchemas) {
                     throw new WharfException(
                             SqlState.DUPLICATE_ALIAS,

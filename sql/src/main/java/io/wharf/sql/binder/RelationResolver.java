@@ -79,7 +79,7 @@ final class RelationResolver {
 
     RelationUses listUses() {
         return new RelationUses(
-                context.getColumnUses().listColumnIds(),
+                context.getColumnUses().listColumnIds(environment.databaseName()),
                 Set.copyOf(policySelections),
                 Set.copyOf(accessedTableIds),
                 Set.copyOf(functionIds),
@@ -132,7 +132,7 @@ final class RelationResolver {
 
     /** Records that the current text can refer to the {@code columns} of {@code relation}. */
     void recordColumns(RelationDefinition relation, List<Expression> columns) {
-        context.getColumnUses().recordRow(getExpandedViewId(), relation, columns);
+        context.getColumnUses().recordRow(environment.databaseName(), getExpandedViewId(), relation, columns);
     }
 
     private long getExpandedViewId() {
@@ -188,6 +188,10 @@ final class RelationResolver {
             scannedRelations.add(relation);
             scanCount++;
         }
+    }
+
+    void recordScanInOtherDatabase() {
+        scanCount++;
     }
 
     /** Returns the result of {@code binder}. Throws 0A000 with {@code featureName} if it reads a user's table or view. */
@@ -388,12 +392,7 @@ final class RelationResolver {
             throw context.createError(
                     SqlState.SYNTAX_ERROR, "improper qualified name (too many dotted names): " + name, name.offset());
         }
-        if (name.parts().size() == 3 && !name.parts().getFirst().equals(environment.databaseName())) {
-            throw context.createError(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "cross-database references are not implemented: \"" + name + "\"",
-                    name.offset());
-        }
+        rejectOtherDatabase(name);
         String schemaName = name.getQualifier();
         if (schemaName == null || !SystemCatalog.isTemporarySchema(schemaName)) {
             return schemaName;
@@ -404,6 +403,28 @@ final class RelationResolver {
                     SqlState.FEATURE_NOT_SUPPORTED, "cannot access temporary tables of other sessions", name.offset());
         }
         return getTemporarySchemaName();
+    }
+
+    boolean namesOtherDatabase(QualifiedName name) {
+        return name.parts().size() == 3 && !name.parts().getFirst().equals(environment.databaseName());
+    }
+
+    /** Throws 0A000 if the statement's own text names a function or type of another database. */
+    void checkObjectName(QualifiedName name) {
+        if (context.findDatabaseName() != null) {
+            rejectOtherDatabase(name);
+        }
+    }
+
+    private void rejectOtherDatabase(QualifiedName name) {
+        if (namesOtherDatabase(name)) {
+            throw context.createError(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "the cross-database reference \"" + name + "\" is not supported here",
+                            name.offset())
+                    .withHint(
+                            "A statement can read the current rows of another database's tables and views. It cannot change or lock them, or store their names in a view, function or policy.");
+        }
     }
 
     String getTemporarySchemaName() {

@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.data.RowPolicy;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,21 @@ public record RelationUses(
                             selected.size() < table.getRowSecurity().policies().size())
                     .isPresent();
         }
+    }
+
+    /** Returns these uses with the row security of {@code otherDatabases}. */
+    RelationUses addPolicies(List<DatabaseReads> otherDatabases) {
+        if (otherDatabases.isEmpty()) {
+            return this;
+        }
+        Set<PolicySelection> selections = new HashSet<>(policySelections);
+        boolean isFallible = hasFalliblePolicy;
+        for (DatabaseReads reads : otherDatabases) {
+            selections.addAll(reads.statement().uses().policySelections);
+            isFallible |= reads.statement().uses().hasFalliblePolicy;
+        }
+        return new RelationUses(
+                columnIds, Set.copyOf(selections), tableIds, functionIds, policyFunctionIds, isFallible);
     }
 
     /** Returns whether {@code roles} would get the same policies. */

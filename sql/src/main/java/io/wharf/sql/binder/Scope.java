@@ -147,17 +147,21 @@ record Scope(
     Namespace.Relation resolveRelation(List<String> qualifier) {
         String name = qualifier.getLast();
         String schemaName = qualifier.size() < 2 ? null : qualifier.get(qualifier.size() - 2);
-        return findRelation(schemaName, name)
-                .or(() -> findRelation(Namespace.UNKNOWN_SCHEMA, name))
+        String databaseName = qualifier.size() < 3 ? null : qualifier.get(qualifier.size() - 3);
+        return findRelation(databaseName, schemaName, name)
+                .or(() -> findRelation(databaseName, Namespace.UNKNOWN_SCHEMA, name))
                 .orElseThrow(() -> new WharfException(
                         SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + name + "\""));
     }
 
-    private Optional<Namespace.Relation> findRelation(@Nullable String schemaName, String name) {
+    private Optional<Namespace.Relation> findRelation(
+            @Nullable String databaseName, @Nullable String schemaName, String name) {
         for (Scope scope = this; scope != null; scope = scope.parent) {
             Namespace.Relation found = null;
             for (Namespace.Relation relation : scope.namespace.relations()) {
-                if (relation.name().equals(name) && (schemaName == null || schemaName.equals(relation.schemaName()))) {
+                if (relation.name().equals(name)
+                        && (schemaName == null || schemaName.equals(relation.schemaName()))
+                        && !Namespace.areDifferent(databaseName, relation.databaseName())) {
                     if (found != null) {
                         throw new WharfException(
                                 SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");

@@ -43,6 +43,7 @@ record UserTypes(BindContext context) {
     }
 
     private TypeDefinition resolveName(QualifiedName name) {
+        context.getRelations().checkObjectName(name);
         Optional<TypeDefinition> type = context.getObjectNames().findType(name.parts());
         Long id = ObjectReferences.findId(name.parts());
         if (type.isPresent()) {

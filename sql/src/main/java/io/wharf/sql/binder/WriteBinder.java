@@ -129,7 +129,10 @@ final class WriteBinder {
         DeclaredTypes declaredTypes = DeclaredTypes.createForResult(context, changes);
         List<ResultColumn> returning = IntStream.range(0, names.size())
                 .mapToObj(index -> new ResultColumn(
-                                names.get(index), symbols.get(index).type())
+                                names.get(index),
+                                context.getOtherDatabases()
+                                        .convertEnumToText(new Expression.Column(symbols.get(index)))
+                                        .type())
                         .withModifiers(declaredTypes.findModifiers(symbols.get(index))))
                 .toList();
         return new Write(

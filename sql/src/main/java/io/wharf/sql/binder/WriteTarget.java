@@ -184,7 +184,15 @@ final class WriteTarget {
         List<Field> fields = createFields(row);
         return alias != null
                 ? Namespace.of(alias.name(), fields)
-                : Namespace.of(new Namespace.Relation(namedTable.name(), namedTable.schemaName(), fields, List.of()));
+                : Namespace.of(new Namespace.Relation(
+                        namedTable.name(),
+                        namedTable.schemaName(),
+                        fields,
+                        List.of(),
+                        false,
+                        null,
+                        null,
+                        context.findDatabaseName()));
     }
 
     Namespace nameRow(String relationName, List<Expression> row) {
@@ -244,7 +252,8 @@ final class WriteTarget {
 
     /** Returns the row that has {@code values} in the columns {@code indexes}, and defaults in the others. */
     List<Expression> completeRow(List<Integer> indexes, IntFunction<Expression> values) {
-        context.getColumnUses().recordAssignments(table, Privilege.INSERT, indexes);
+        context.getColumnUses()
+                .recordAssignments(context.getEnvironment().databaseName(), table, Privilege.INSERT, indexes);
         Expression[] row = new Expression[table.columns().size()];
         for (int position = 0; position < indexes.size(); position++) {
             row[indexes.get(position)] = values.apply(position);
@@ -309,7 +318,9 @@ final class WriteTarget {
             }
             assigned.set(index);
             assignedIndexes.set(index);
-            context.getColumnUses().recordAssignments(table, Privilege.UPDATE, List.of(index));
+            context.getColumnUses()
+                    .recordAssignments(
+                            context.getEnvironment().databaseName(), table, Privilege.UPDATE, List.of(index));
             if (!(assignment.value() instanceof ExpressionSyntax.Default)) {
                 checkAssignable(index, false);
             }

@@ -39,8 +39,21 @@ public final class DatabaseState implements DatabaseSnapshot {
     private final PMap<Long, TableState> tables;
     private final SegmentSizes sizes;
 
+    /** By table id, the database and the version of each table from {@link #importTable}. */
+    private final PMap<Long, UploadScope> importedScopes;
+
     private DatabaseState(
             UploadScope scope, PersistentCatalog catalog, PMap<Long, TableState> tables, SegmentSizes sizes) {
+        this(scope, catalog, tables, sizes, HashTreePMap.empty());
+    }
+
+    private DatabaseState(
+            UploadScope scope,
+            PersistentCatalog catalog,
+            PMap<Long, TableState> tables,
+            SegmentSizes sizes,
+            PMap<Long, UploadScope> importedScopes) {
+        this.importedScopes = importedScopes;
         this.scope = scope;
         this.catalog = catalog;
         this.tables = tables;
@@ -63,6 +76,29 @@ public final class DatabaseState implements DatabaseSnapshot {
     @Override
     public long getVersion() {
         return scope.version();
+    }
+
+    @Override
+    public long getVersion(long tableId) {
+        return getTableScope(tableId).version();
+    }
+
+    @Override
+    public boolean areInSameDatabase(long firstTableId, long secondTableId) {
+        return getTableScope(firstTableId)
+                .databasePrefix()
+                .equals(getTableScope(secondTableId).databasePrefix());
+    }
+
+    private UploadScope getTableScope(long tableId) {
+        return importedScopes.isEmpty() ? scope : importedScopes.getOrDefault(tableId, scope);
+    }
+
+    /** Returns this state with {@code table} of the database {@code source}, for scans. The catalog is unchanged. */
+    DatabaseState importTable(DatabaseState source, TableState table) {
+        long tableId = table.getDefinition().id();
+        return new DatabaseState(
+                scope, catalog, tables.plus(tableId, table), sizes, importedScopes.plus(tableId, source.scope));
     }
 
     @Override
@@ -279,7 +315,8 @@ public final class DatabaseState implements DatabaseSnapshot {
                 tables.plus(tableId, table),
                 sizes.replaceTree(getTree(tableId), table.getTree())
                         .replaceProjections(getProjections(tableId), table.getProjections())
-                        .addMetadataBytes(table.getIndexes().computeHeapBytes() - computeIndexHeapBytes(tableId)));
+                        .addMetadataBytes(table.getIndexes().computeHeapBytes() - computeIndexHeapBytes(tableId)),
+                importedScopes);
     }
 
     /** Like {@link #withTable}, for a table whose projections describe its rows. */

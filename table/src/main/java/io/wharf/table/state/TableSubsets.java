@@ -1,5 +1,6 @@
 package io.wharf.table.state;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.data.TableDefinition;
@@ -14,6 +15,7 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableSubset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds snapshots from chosen segments of another snapshot, on the same node or on another. Such a snapshot serves only
@@ -46,6 +48,39 @@ public final class TableSubsets {
                         .withTree(table.getTree())
                         .withIndexes(table.getIndexes())
                         .withProjections(table.getProjections()));
+    }
+
+    /**
+     * Returns {@code snapshot} with the table {@code tableId} of {@code source}, which is another database, under {@code scanId}. With equal ids
+     * the table keeps its lineage, and so shares its caches with the sessions of that database.
+     */
+    public static DatabaseSnapshot importTable(
+            DatabaseSnapshot snapshot, DatabaseSnapshot source, long tableId, long scanId) {
+        DatabaseState state = (DatabaseState) source;
+        DatabaseSnapshot renamed = tableId == scanId ? state : addTable(state, state, tableId, scanId);
+        return ((DatabaseState) snapshot).importTable(state, (TableState) renamed.getTable(scanId));
+    }
+
+    /**
+     * Returns the one of {@code snapshots} with the lineage of the first of {@code tables}, and with those of the rest imported from the
+     * others where it lacks them. Returns null if no snapshot has the lineage of some table.
+     */
+    public static @Nullable DatabaseSnapshot findSnapshot(
+            List<DatabaseSnapshot> snapshots, List<TableSnapshot> tables) {
+        DatabaseSnapshot result = null;
+        for (TableSnapshot table : tables) {
+            if (result != null && TableDifference.containsLineage(result, table)) {
+                continue;
+            }
+            DatabaseSnapshot source =
+                    Iterables.find(snapshots, snapshot -> TableDifference.containsLineage(snapshot, table), null);
+            if (source == null) {
+                return null;
+            }
+            long tableId = table.getDefinition().id();
+            result = result == null ? source : importTable(result, source, tableId, tableId);
+        }
+        return result;
     }
 
     /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved, but row ids are not. */

@@ -142,7 +142,7 @@ final class ChangeLog {
     Version findClosest(DatabaseSnapshot snapshot) {
         List<Version> known = versions;
         int index = known.size() - 1;
-        while (index > 0 && known.get(index).snapshot.getVersion() > snapshot.getVersion()) {
+        while (index > 0 && source.getVersion(known.get(index).snapshot) > source.getVersion(snapshot)) {
             index--;
         }
         return known.get(index);
@@ -185,7 +185,7 @@ final class ChangeLog {
     private Optional<Position> awaitAppend(Execution execution, Function<DatabaseSnapshot, Execution> detachExecution) {
         DatabaseSnapshot snapshot = execution.getContext().snapshot();
         CompletableFuture<Optional<Position>> position = appendQueue.submitUpdate(
-                snapshot.getVersion(),
+                source.getVersion(snapshot),
                 0,
                 () -> Optional.ofNullable(findPosition(findClosest(snapshot), detachExecution.apply(snapshot))));
         WorkLock.awaitCompletion(position, execution.getContext().cancellation());
@@ -221,7 +221,7 @@ final class ChangeLog {
 
     private boolean canAppend(Version origin, DatabaseSnapshot snapshot) {
         return origin.node.next == null
-                && snapshot.getVersion() >= origin.snapshot.getVersion()
+                && source.getVersion(snapshot) >= source.getVersion(origin.snapshot)
                 && !TableDifference.hasUncommittedRows(source.getTable(snapshot))
                 && encoders.get().getJoins().stream()
                         .flatMap(join -> Stream.ofNullable(join.findTable(snapshot)))

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class JoinCache {
     private static final Symbol INPUT_INDEX = new Symbol(CachedJoins.OUTPUT_ID.id() + 1, SqlType.BIGINT);
 
-    /** {@code matches} are valid for the dimensions {@code tables}, which are those of the database {@code version}. */
+    /** {@code matches} are valid for the dimensions {@code tables}, of which the first is that of its database's {@code version}. */
     private record State(Matches matches, List<TableSnapshot> tables, long version, long useNanos) {}
 
     private final CachedJoins plan;
@@ -102,7 +102,10 @@ final class JoinCache {
         List<TableSnapshot> tables = dimensions.stream()
                 .map(dimension -> dimension.access().getTable(execution))
                 .toList();
-        long version = execution.getContext().snapshot().getVersion();
+        long version = execution
+                .getContext()
+                .snapshot()
+                .getVersion(tables.getFirst().getDefinition().id());
         State known = state;
         Matches matches = known != null && isReusable(known, dimensions, tables, execution)
                 ? known.matches

@@ -112,9 +112,9 @@ final class KeyedChanges {
             DatabaseSnapshot origin, long value, long minValue, long rowCount, Execution execution) {
         DatabaseSnapshot target = execution.getContext().snapshot();
         List<Step> known = steps;
-        int startIndex = countStepsBefore(known, origin.getVersion());
+        int startIndex = countStepsBefore(known, source.getVersion(origin));
         List<Step> covered =
-                known.subList(startIndex, Math.max(startIndex, countStepsBefore(known, target.getVersion() + 1)));
+                known.subList(startIndex, Math.max(startIndex, countStepsBefore(known, source.getVersion(target) + 1)));
         if (covered.size() < 2
                 || covered.stream().skip(1).anyMatch(step -> step.minValue > minValue)
                 || TableDifference.estimateRowCount(source.getTable(origin), covered.getFirst().table)
@@ -168,7 +168,7 @@ final class KeyedChanges {
 
     private long countNewRows(DatabaseSnapshot snapshot) {
         List<Step> known = steps;
-        return known.isEmpty() || snapshot.getVersion() <= known.getLast().version
+        return known.isEmpty() || source.getVersion(snapshot) <= known.getLast().version
                 ? 0
                 : TableDifference.countWrittenRows(source.getTable(snapshot))
                         - TableDifference.countWrittenRows(known.getLast().table);
@@ -190,7 +190,7 @@ final class KeyedChanges {
         TableAccess access = source.createAccess(Set.of(column), List.of(), new ValueRange(minValue, Long.MAX_VALUE));
         extended.add(new Step(
                 table,
-                snapshot.getVersion(),
+                source.getVersion(snapshot),
                 minValue,
                 hashRows(access, difference.added(), execution),
                 hashRows(access, difference.removed(), execution),

@@ -1,5 +1,7 @@
 package io.wharf.executor.local.summary;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.wharf.data.SqlType;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.Execution;
@@ -8,6 +10,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.table.DatabaseSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +61,9 @@ record RollupPlan(
             Function<RollupColumn.Definition, @Nullable RollupKey> findKey,
             Function<RollupColumn.Definition, @Nullable RollupMeasure> findMeasure,
             Execution execution) {
+        if (joinsOtherDatabase(execution.getContext().snapshot())) {
+            return null;
+        }
         List<RollupQuery.KeyTest> tests = new ArrayList<>(filters.size());
         for (Filter filter : filters) {
             RollupQuery.KeyTest test = bindFilter(filter, findKey, execution);
@@ -83,6 +89,19 @@ record RollupPlan(
             boundMeasures.add(measure);
         }
         return RollupQuery.createQuery(this, tests, inputKeys, boundMeasures);
+    }
+
+    /** A rollup follows the snapshots of its table's database, which lack the tables of any other. */
+    private boolean joinsOtherDatabase(DatabaseSnapshot snapshot) {
+        for (RowExpression expression :
+                Iterables.concat(Lists.transform(filters, Filter::condition), inputs, measures)) {
+            for (RowExpression.JoinedTable table : expression.tables()) {
+                if (!snapshot.areInSameDatabase(source.scan().table().id(), table.tableId())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Prefers the operand as the key, which serves every condition on it. If that has too many values, the key is the condition itself. */

@@ -79,6 +79,11 @@ record RollupSource(Plan.TableScan scan, @Nullable Symbol windowSymbol, ColumnCa
         return snapshot.getTable(scan.table().id());
     }
 
+    /** Returns the version of the table's own database, which orders its states. */
+    long getVersion(DatabaseSnapshot snapshot) {
+        return snapshot.getVersion(scan.table().id());
+    }
+
     /** Returns a scan of the rows in {@code range}, with the columns that {@code readSymbols} and {@code joins} need. */
     TableAccess createAccess(Set<Symbol> readSymbols, Collection<RollupJoin> joins, ValueRange range) {
         Set<Symbol> symbols = new HashSet<>(readSymbols);

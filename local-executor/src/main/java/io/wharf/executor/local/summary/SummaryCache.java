@@ -15,7 +15,8 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanSizes;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.state.TableDifference;
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.state.TableSubsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -159,30 +160,30 @@ public final class SummaryCache implements AutoCloseable {
         keyedChanges.values().removeIf(changes -> changes.removeOlder(minNanos));
     }
 
-    /** Runs {@code action} for the one of {@code snapshots} that has the entry's tables. A query repeats what fails here. */
+    /** Runs {@code action} if {@code snapshots} have the entry's tables. A query repeats what fails here. */
     private static void updateInBackground(
             SummaryEntry entry,
             List<DatabaseSnapshot> snapshots,
             SummaryUpdate.Mode mode,
             Consumer<SummaryUpdate> action) {
         SummaryRequest request = entry.getBackgroundRequest();
-        for (DatabaseSnapshot snapshot : snapshots) {
-            if (request != null && hasSameTables(request, snapshot)) {
-                try (SummaryUpdate update = new SummaryUpdate(request.withSnapshot(snapshot), entry, mode, false)) {
-                    action.accept(update);
-                } catch (RuntimeException e) {
-                    LOGGER.debug("Cannot update a summary to version {}: {}", snapshot.getVersion(), e.toString());
-                }
+        DatabaseSnapshot snapshot = request == null ? null : TableSubsets.findSnapshot(snapshots, listTables(request));
+        if (request != null && snapshot != null) {
+            try (SummaryUpdate update = new SummaryUpdate(request.withSnapshot(snapshot), entry, mode, false)) {
+                action.accept(update);
+            } catch (RuntimeException e) {
+                LOGGER.debug("Cannot update a summary to version {}: {}", snapshot.getVersion(), e.toString());
             }
         }
     }
 
-    private static boolean hasSameTables(SummaryRequest request, DatabaseSnapshot snapshot) {
+    private static List<TableSnapshot> listTables(SummaryRequest request) {
         SummaryShape shape = request.shape();
         return Stream.concat(
                         Stream.of(shape.pipeline().access()),
                         shape.dimensions().stream().map(Dimension::access))
-                .allMatch(access -> TableDifference.containsLineage(snapshot, access.getTable(request.execution())));
+                .map(access -> access.getTable(request.execution()))
+                .toList();
     }
 
     static long getClockSeconds() {

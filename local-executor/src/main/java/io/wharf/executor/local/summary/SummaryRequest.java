@@ -155,7 +155,7 @@ record SummaryRequest(
         // The update outlives a cancelled statement.
         SummaryRequest detached = detachFromSession();
         CompletableFuture<Optional<SummaryUpdate.Answer>> answer =
-                queue.submitUpdate(getSnapshot().getVersion(), window.start(), () -> {
+                queue.submitUpdate(getSnapshot().getVersion(shape.getTableId()), window.start(), () -> {
                     try (SummaryUpdate update = new SummaryUpdate(detached, entry, SummaryUpdate.Mode.QUEUED, true)) {
                         return Optional.ofNullable(detached.tryAnswer(update, entry));
                     }

@@ -136,7 +136,9 @@ final class SummaryUpdate implements AutoCloseable {
 
     /** Returns whether later queries are likely to have snapshots near this one. */
     boolean isCurrent() {
-        return !hasUncommittedRows() && !(isDistant() && versions.startsAfter(snapshot));
+        return !hasUncommittedRows()
+                && !(isDistant()
+                        && versions.startsAfter(snapshot, request.shape().getTableId()));
     }
 
     private boolean hasUncommittedRows() {
@@ -366,8 +368,9 @@ final class SummaryUpdate implements AutoCloseable {
                     .changeVersions(
                             request,
                             entry,
-                            latest ->
-                                    latest.generation() == versions.generation() ? latest.addRecent(version) : latest);
+                            latest -> latest.generation() == versions.generation()
+                                    ? latest.addRecent(version, request.shape().getTableId())
+                                    : latest);
         } else {
             request.cache().changeVersions(request, entry, latest -> latest.addDistant(version));
         }
@@ -377,11 +380,16 @@ final class SummaryUpdate implements AutoCloseable {
     private List<SummaryVersions.Version> catchUpVersion(SummaryVersions.Version version) {
         List<SummaryVersions.Version> recent = entry.getVersions().recent();
         DatabaseSnapshot newest = recent.isEmpty() ? snapshot : recent.getLast().snapshot();
-        if (newest.getVersion() <= snapshot.getVersion()) {
+        if (newest.getVersion(request.shape().getTableId())
+                <= snapshot.getVersion(request.shape().getTableId())) {
             return List.of(version);
         }
         try (SummaryUpdate update = new SummaryUpdate(
-                request.withSnapshot(newest), entry, Mode.UNLOCKED, true, SummaryVersions.EMPTY.addRecent(version))) {
+                request.withSnapshot(newest),
+                entry,
+                Mode.UNLOCKED,
+                true,
+                SummaryVersions.EMPTY.addRecent(version, request.shape().getTableId()))) {
             BucketList buckets = update.advanceBuckets();
             return buckets == null
                     ? List.of(version)

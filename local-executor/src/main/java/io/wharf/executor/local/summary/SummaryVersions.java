@@ -50,7 +50,7 @@ record SummaryVersions(List<Version> recent, List<Version> distant, int generati
         }
         // An older version is preferred, because subtracting the newest rows often removes all known maxima.
         int index = recent.size() - 1;
-        while (index > 0 && recent.get(index).snapshot().getVersion() > snapshot.getVersion()) {
+        while (index > 0 && recent.get(index).snapshot().getVersion(tableId) > snapshot.getVersion(tableId)) {
             index--;
         }
         Match best = matchVersion(recent.get(index), snapshot, tableId);
@@ -71,17 +71,17 @@ record SummaryVersions(List<Version> recent, List<Version> distant, int generati
     }
 
     /** Returns whether {@code snapshot} is older than all recent versions. */
-    boolean startsAfter(DatabaseSnapshot snapshot) {
-        return !recent.isEmpty() && recent.getFirst().snapshot().getVersion() > snapshot.getVersion();
+    boolean startsAfter(DatabaseSnapshot snapshot, long tableId) {
+        return !recent.isEmpty() && recent.getFirst().snapshot().getVersion(tableId) > snapshot.getVersion(tableId);
     }
 
     /** Adds {@code version} in the order of snapshots, in place of one for the same snapshot. */
-    SummaryVersions addRecent(Version version) {
+    SummaryVersions addRecent(Version version, long tableId) {
         List<Version> versions = new ArrayList<>(recent);
-        versions.removeIf(
-                other -> other.snapshot().getVersion() == version.snapshot().getVersion());
+        versions.removeIf(other ->
+                other.snapshot().getVersion(tableId) == version.snapshot().getVersion(tableId));
         versions.add(version);
-        versions.sort(Comparator.comparingLong(other -> other.snapshot().getVersion()));
+        versions.sort(Comparator.comparingLong(other -> other.snapshot().getVersion(tableId)));
         // A backlog of queries with older snapshots needs the version that was created last.
         while (versions.size() > Math.clamp(MAX_RECENT_BYTES / version.sizeBytes(), 2, MAX_RECENT_COUNT)) {
             versions.remove(Collections.min(

@@ -393,8 +393,8 @@ final class TableRollups {
                 return new Location(closest, position);
             }
             if (TableDifference.hasUncommittedRows(source.getTable(snapshot))
-                    || snapshot.getVersion()
-                            < closest.getLog().getHead().snapshot().getVersion()) {
+                    || source.getVersion(snapshot)
+                            < source.getVersion(closest.getLog().getHead().snapshot())) {
                 return null;
             }
             var _ = source.cache().admitWait(() -> awaitFork(known, closest, execution));
