@@ -11,6 +11,12 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
 
     long getSizeBytes();
 
+    /** Returns the size without the slots, which is the most that scans read and cache. */
+    long getColumnBytes();
+
+    /** Returns whether a row can be read with one small request. */
+    boolean hasRowSlots();
+
     /** Returns the version of the layout of the Parquet columns. */
     int getLayoutVersion();
 

@@ -6,6 +6,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.cache.FileScan;
 import io.wharf.table.partial.BaseRowReader;
+import io.wharf.table.slot.SlotBatch;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
@@ -41,11 +42,18 @@ public interface DataFileCache {
     /** Like {@link #readColumns}, for only the rows at {@code positions}, which ascend and may repeat. */
     RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions);
 
+    /** Returns an empty batch for the {@link #startRowRead reads} of one statement. */
+    SlotBatch createSlotBatch();
+
     /**
-     * Returns the wait for {@link #readRows}, which decodes the rows. If they have few pages, the fetch starts now, so that one thread reads
-     * several files in one round trip.
+     * Returns the wait for {@link #readRows}, which decodes the rows and can be called once. Their row slots are added to {@code batch} if
+     * those are cheaper than their pages. Otherwise, if they have few pages, the fetch starts now. So one thread reads several files in
+     * one round trip.
      */
-    Supplier<RowBatch> startRowRead(DataFile file, List<ColumnDefinition> columns, int[] positions);
+    Supplier<RowBatch> startRowRead(DataFile file, List<ColumnDefinition> columns, int[] positions, SlotBatch batch);
+
+    /** Returns whether {@link #startRowRead} would now fetch nothing but row slots. */
+    boolean readsOnlySlots(DataFile file, List<ColumnDefinition> columns, int[] positions);
 
     /** Lets a cache of decoded columns serve the reads from which partial rows are assembled. */
     void setBaseRowReader(BaseRowReader reader);

@@ -4,6 +4,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.slot.SlotBatch;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -41,28 +42,55 @@ public final class RowReader {
                 : ((MemoryChunk) segment).readPositions(columns, positions);
     }
 
-    /** Returns {@code columns} at the ascending {@code addresses}. It calls {@code reader} for several files in parallel. */
+    /** Returns {@code columns} at the ascending {@code addresses}. It reads the row slots of all files together, and other files in parallel. */
+    public static RowBatch readAddresses(TableSnapshot table, List<ColumnDefinition> columns, long[] addresses) {
+        return readAddresses(table, columns, addresses, RowReader::readPositions);
+    }
+
+    /** Like the other overload. {@code reader} reads the segments for which row slots do not suffice, possibly on other threads. */
     public static RowBatch readAddresses(
             TableSnapshot table, List<ColumnDefinition> columns, long[] addresses, SegmentReader reader) {
         List<CompletableFuture<RowBatch>> reads = new ArrayList<>();
+        List<Runnable> localReads = new ArrayList<>();
+        SlotBatch slots = null;
         for (int index = 0; index < addresses.length; ) {
             SegmentData segment = table.getSegment(addresses[index]).data();
-            long firstAddress = segment.getFirstRowId();
-            long endAddress = firstAddress + segment.getRowCount();
-            IntArrayList positions = new IntArrayList();
-            for (; index < addresses.length && addresses[index] < endAddress; index++) {
-                positions.add((int) (addresses[index] - firstAddress));
+            int[] positions = selectPositions(segment, addresses, index);
+            index += positions.length;
+            DataFileCache files =
+                    segment instanceof StoredFile file ? file.getStorage().getFileCache() : null;
+            Supplier<RowBatch> read = () -> reader.readPositions(segment, columns, positions);
+            if (files != null && files.readsOnlySlots((DataFile) segment, columns, positions)) {
+                slots = slots == null ? files.createSlotBatch() : slots;
+                read = files.startRowRead((DataFile) segment, columns, positions, slots);
+            } else if (segment instanceof StoredFile file && !columns.isEmpty() && index < addresses.length) {
+                reads.add(file.getStorage().getIndexReaders().submitTask(Cancellation.propagateCancellation(read)));
+                continue;
             }
-            Supplier<RowBatch> read = () -> reader.readPositions(segment, columns, positions.toIntArray());
-            reads.add(
-                    segment instanceof StoredFile file && index < addresses.length
-                            ? file.getStorage().getIndexReaders().submitTask(Cancellation.propagateCancellation(read))
-                            : CompletableFuture.supplyAsync(read, Runnable::run));
+            CompletableFuture<RowBatch> result = new CompletableFuture<>();
+            Supplier<RowBatch> localRead = read;
+            localReads.add(() -> {
+                var _ = result.completeAsync(localRead, Runnable::run);
+            });
+            reads.add(result);
         }
+        localReads.forEach(Runnable::run);
         // The reader may reserve memory for its statement, so no call of it outlasts this one, even after a failure.
         FutureResults.awaitResult(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)));
         return RowBatch.concatenate(
                 ColumnLists.listColumnTypes(columns),
                 reads.stream().map(FutureResults::awaitResult).toList());
+    }
+
+    /** Returns the positions of those of the ascending {@code addresses} from {@code startIndex} that are in {@code segment}. */
+    private static int[] selectPositions(SegmentData segment, long[] addresses, int startIndex) {
+        long firstAddress = segment.getFirstRowId();
+        IntArrayList positions = new IntArrayList();
+        for (int index = startIndex;
+                index < addresses.length && addresses[index] - firstAddress < segment.getRowCount();
+                index++) {
+            positions.add((int) (addresses[index] - firstAddress));
+        }
+        return positions.toIntArray();
     }
 }

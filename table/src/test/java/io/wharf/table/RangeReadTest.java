@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
@@ -44,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** What a node transfers from the store to look up keys and rows in files that it has not cached. */
+/** What a node transfers from the store to look up keys and rows in uncached files without slots, as cluster format 6 has them. */
 @Tag("slow")
 class RangeReadTest {
     private static final int FILE_ROW_COUNT = 130_000;
@@ -84,7 +85,9 @@ class RangeReadTest {
     @BeforeEach
     void startWriter() {
         writer = new TestDatabase(
-                store, TableStorage.Options.createDefault(directory.resolve("writer"), LARGE_CACHE_BYTES));
+                store,
+                TableStorage.Options.createDefault(directory.resolve("writer"), LARGE_CACHE_BYTES),
+                new ClusterFormat(6));
     }
 
     @AfterEach

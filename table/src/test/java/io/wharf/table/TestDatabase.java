@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -49,10 +50,14 @@ public final class TestDatabase implements AutoCloseable {
     }
 
     TestDatabase(ObjectStore store, TableStorage.Options options) {
+        this(store, options, ClusterFormat.createLatest());
+    }
+
+    TestDatabase(ObjectStore store, TableStorage.Options options, ClusterFormat format) {
         this.store = store;
         duckDb = DuckDbInstance.open(new DuckDbSettings(
                 1, 8L << 30, options.directory().resolve("spill"), List.of(options.directory()), false));
-        storage = new TableStorage(store, duckDb, options);
+        storage = new TableStorage(store, duckDb, options, format);
         head = DatabaseState.createEmpty(storage, PREFIX);
     }
 

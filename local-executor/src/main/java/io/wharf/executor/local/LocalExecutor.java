@@ -84,7 +84,7 @@ public final class LocalExecutor implements AutoCloseable {
     /** See {@link QueryExecutor#warmFiles}. */
     public void warmFiles(TableDefinition table, List<DataFile> files) {
         TableCache cache = columns.getTable(table.id());
-        long sizeBytes = files.stream().mapToLong(DataFile::getSizeBytes).sum();
+        long sizeBytes = files.stream().mapToLong(DataFile::getColumnBytes).sum();
         // Warming more would evict the files in use, and then the first of the new ones.
         if (!cache.getUsage().isInUse() || sizeBytes > blockCacheBytes / 2) {
             return;

@@ -17,10 +17,16 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.TableDefinition;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
+import io.wharf.table.cache.SlotVerifier;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.StoredFile;
 import io.wharf.table.write.Changes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -88,6 +94,7 @@ public final class StorageVerifier {
                     byteCount += object.getSizeBytes();
                     findFault(object).ifPresent(fault -> faultsByKey.put(object.getKey(), fault));
                 }
+                verifySlots(log, faultsByKey);
                 if (!faultsByKey.isEmpty()) {
                     // An object that has become garbage in the meantime may rightly be gone.
                     faultsByKey.keySet().retainAll(listNeededObjects(log).keySet());
@@ -125,6 +132,26 @@ public final class StorageVerifier {
             throw new WharfException(SqlState.DATA_CORRUPTED, log.getEntryKey(head.getVersion() + 1) + " is missing");
         }
         return head;
+    }
+
+    /** Compares the slots and the columns of the newest state's intact files. */
+    private void verifySlots(ManifestLog log, Map<String, String> faultsByKey) {
+        DatabaseState state = replayWholeLog(log, tableStorage).state();
+        for (RelationDefinition relation : state.getCatalog().getRelations()) {
+            if (!(relation instanceof TableDefinition)) {
+                continue;
+            }
+            for (Segment segment : state.getTable(relation.id()).getSegments()) {
+                if (segment.data() instanceof StoredFile file && !faultsByKey.containsKey(file.getObjectKey())) {
+                    try {
+                        SlotVerifier.findDifference(file)
+                                .ifPresent(fault -> faultsByKey.put(file.getObjectKey(), fault));
+                    } catch (WharfException e) {
+                        faultsByKey.put(file.getObjectKey(), "has slots that cannot be read: " + e.getMessage());
+                    }
+                }
+            }
+        }
     }
 
     private static void checkReadable(Supplier<Object> reader, List<String> problems) {

@@ -216,6 +216,16 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         }
     }
 
+    /** Evicts the blocks of a data file that end within its first {@code sizeBytes}, except the first, which has the magic number. */
+    public void evictPrefix(ObjectReference object, long sizeBytes) {
+        CachedObject cached = directory.findObject(object.getKey());
+        if (cached != null && ObjectTrailer.hasTrailer(object) && Blocks.getIndex(sizeBytes) > 1) {
+            BitSet blocks = new BitSet();
+            blocks.set(1, Blocks.getIndex(sizeBytes));
+            directory.evictBlocks(cached, blocks);
+        }
+    }
+
     /** Evicts the objects that storage no longer has, so that erased values leave this node's disk. */
     public void evictDeletedObjects() {
         awaitWrites();

@@ -286,6 +286,11 @@ final class BlockDirectory implements AutoCloseable {
         changeObject(object, () -> removeObject(object));
     }
 
+    /** {@code object} is not mapped. */
+    void evictBlocks(CachedObject object, BitSet blocks) {
+        changeObject(object, () -> freeBlocks(object, object.removeBlocks(blocks)));
+    }
+
     /** Evicts blocks until the disk has its reserve, or the cache its minimum size beside the indexes in use. */
     void releaseDiskSpace() {
         limitBytes = Math.clamp(

@@ -188,6 +188,11 @@ public final class CachedObject {
                 state -> state == WINDOW ? state : state - sweepCount < MAIN ? ABSENT : state - sweepCount);
     }
 
+    /** Returns those of {@code blocks} that were cached. */
+    BitSet removeBlocks(BitSet blocks) {
+        return changeStates(blocks, _ -> ABSENT);
+    }
+
     void removeAllBlocks() {
         mapping = null;
         changeStates(selectAllBlocks(), _ -> ABSENT);

@@ -14,26 +14,33 @@ import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.parquet.PageIndex;
 import io.wharf.table.partial.BaseRowReader;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.slot.RowSlotDecoder;
+import io.wharf.table.slot.SlotBatch;
 import io.wharf.table.state.MissingValues;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads data files from a node's block cache. */
 public final class ParquetFileCache implements DataFileCache {
     private final TableStorage storage;
     private final BlockCache cache;
     private final PagedRowReader pagedRows;
+    private final SlotRowReader slotRows;
 
     public ParquetFileCache(TableStorage storage) {
         this.storage = storage;
         cache = storage.getBlockCache();
         pagedRows = new PagedRowReader(cache);
+        slotRows = new SlotRowReader(cache, pagedRows);
     }
 
     public static List<String> listColumnNames(List<ColumnDefinition> columns) {
@@ -51,19 +58,27 @@ public final class ParquetFileCache implements DataFileCache {
     @Override
     public long estimateMissingBytes(DataFile file, List<ColumnDefinition> columns) {
         StoredFile storedFile = (StoredFile) file;
-        CachedObject cached = cache.findObject(file.getObjectKey());
-        long cachedBytes = cached == null ? 0 : cached.getCachedBytes();
-        if (cachedBytes == file.getSizeBytes()) {
+        if (hasAllColumns(file)) {
             return 0;
         }
         PageIndex index = cache.findMetadata(storedFile.getDescriptor().getObject(), PageIndex.class);
         if (index == null) {
-            long meanColumnBytes = file.getSizeBytes() / Math.max(1, storedFile.countColumns());
+            long meanColumnBytes = file.getColumnBytes() / Math.max(1, storedFile.countColumns());
             return Math.max(
-                    0, meanColumnBytes * listStoredColumns(file, columns).size() - cachedBytes);
+                    0, meanColumnBytes * listStoredColumns(file, columns).size() - countCachedBytes(file));
         }
         PagedFile pagedFile = new PagedFile(cache, storedFile, index, ReadKind.SCAN);
         return pagedFile.countMissingBytes(pagedFile.listChunks(columns, 0, PagedFile.countRowGroups(file)));
+    }
+
+    private long countCachedBytes(DataFile file) {
+        CachedObject cached = cache.findObject(file.getObjectKey());
+        return cached == null ? 0 : cached.getCachedBytes();
+    }
+
+    /** The cache has at most two blocks with slots, which can hide as many missing ones. */
+    private boolean hasAllColumns(DataFile file) {
+        return countCachedBytes(file) >= file.getColumnBytes();
     }
 
     @Override
@@ -88,7 +103,7 @@ public final class ParquetFileCache implements DataFileCache {
 
     @Override
     public void fetchColumns(DataFile file, List<ColumnDefinition> columns) {
-        if (file.isPaged() && !cache.isComplete(file.getObjectKey())) {
+        if (file.isPaged() && !hasAllColumns(file)) {
             PagedFile.openFile(cache, (StoredFile) file, ReadKind.SCAN)
                     .fetchChunks(columns, 0, PagedFile.countRowGroups(file));
         }
@@ -156,17 +171,54 @@ public final class ParquetFileCache implements DataFileCache {
 
     @Override
     public RowBatch readRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
-        return startRowRead(file, columns, positions).get();
+        return startRowRead(file, columns, positions, createSlotBatch()).get();
     }
 
     @Override
-    public Supplier<RowBatch> startRowRead(DataFile file, List<ColumnDefinition> columns, int[] positions) {
+    public SlotBatch createSlotBatch() {
+        return new SlotBatch(storage.getPageReader());
+    }
+
+    @Override
+    public Supplier<RowBatch> startRowRead(
+            DataFile file, List<ColumnDefinition> columns, int[] positions, SlotBatch batch) {
         if (!file.isPaged()) {
             return () -> readUnpagedRows(file, columns, positions);
         }
         List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
-        Supplier<RowBatch> rows = pagedRows.startRowRead((StoredFile) file, storedColumns, positions);
-        return () -> MissingValues.convertRows(rows.get(), storedColumns, columns);
+        int[] slotIndexes = chooseSlots((StoredFile) file, storedColumns, positions);
+        Supplier<RowBatch> rows = slotIndexes == null
+                ? pagedRows.startRowRead((StoredFile) file, storedColumns, positions)
+                : slotRows.startRowRead((StoredFile) file, storedColumns, positions, slotIndexes, batch);
+        return storedColumns.equals(columns)
+                ? rows
+                : () -> MissingValues.convertRows(rows.get(), storedColumns, columns);
+    }
+
+    @Override
+    public boolean readsOnlySlots(DataFile file, List<ColumnDefinition> columns, int[] positions) {
+        if (!file.hasRowSlots()) {
+            return false;
+        }
+        List<ColumnDefinition> storedColumns = listStoredColumns(file, columns);
+        return SlotRowReader.listLargeColumns((StoredFile) file, storedColumns).isEmpty()
+                && chooseSlots((StoredFile) file, storedColumns, positions) != null;
+    }
+
+    /** Returns the indexes of the row slots to read, or null if the pages are cheaper. */
+    private int @Nullable [] chooseSlots(StoredFile file, List<ColumnDefinition> storedColumns, int[] positions) {
+        int columnCount = file.hasRowSlots()
+                ? storedColumns.size()
+                        - SlotRowReader.listLargeColumns(file, storedColumns).size()
+                : 0;
+        if (columnCount == 0) {
+            return null;
+        }
+        int[] slotIndexes = RowSlotDecoder.listSlotIndexes(file.getDescriptor().getRowSlots(), positions);
+        return slotRows.areSlotsCheaper(
+                        file, columnCount, slotIndexes.length, estimateMissingBytes(file, storedColumns))
+                ? slotIndexes
+                : null;
     }
 
     private RowBatch readUnpagedRows(DataFile file, List<ColumnDefinition> columns, int[] positions) {
@@ -187,11 +239,17 @@ public final class ParquetFileCache implements DataFileCache {
 
     /** Returns those of {@code columns} that {@code file} has, with the types with which it stores them. */
     static List<ColumnDefinition> listStoredColumns(DataFile file, List<ColumnDefinition> columns) {
-        return columns.stream()
-                .flatMap(column -> Stream.ofNullable(file.findStatistics(column.id()))
-                        .map(statistics ->
-                                new ColumnDefinition(column.id(), column.name(), statistics.storedType(), false)))
-                .distinct()
-                .toList();
+        List<ColumnDefinition> storedColumns = new ArrayList<>(columns.size());
+        IntSet ids = new IntOpenHashSet(columns.size());
+        for (ColumnDefinition column : columns) {
+            ColumnStatistics statistics = file.findStatistics(column.id());
+            if (statistics != null && ids.add(column.id())) {
+                storedColumns.add(
+                        statistics.storedType().equals(column.type())
+                                ? column
+                                : new ColumnDefinition(column.id(), column.name(), statistics.storedType(), false));
+            }
+        }
+        return storedColumns;
     }
 }

@@ -19,14 +19,14 @@ public final class PrefetchSelection {
      */
     public static NewFiles selectFiles(TableStorage storage, TableState table, NewFiles announced) {
         long remainingBytes = storage.getOptions().cacheCapacityBytes() / CACHE_DIVISOR;
-        if (announced.files().stream().mapToLong(DataFile::getSizeBytes).sum() <= remainingBytes) {
+        if (announced.files().stream().mapToLong(DataFile::getColumnBytes).sum() <= remainingBytes) {
             return announced;
         }
         List<DataFile> selected = new ArrayList<>();
         for (DataFile file : announced.files().reversed()) {
-            if (file.getSizeBytes() <= remainingBytes && overlapsLocalRows(table, (StoredFile) file)) {
+            if (file.getColumnBytes() <= remainingBytes && overlapsLocalRows(table, (StoredFile) file)) {
                 selected.add(file);
-                remainingBytes -= file.getSizeBytes();
+                remainingBytes -= file.getColumnBytes();
             }
         }
         return new NewFiles(announced.table(), selected);

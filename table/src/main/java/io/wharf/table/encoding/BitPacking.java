@@ -28,7 +28,7 @@ public final class BitPacking {
     }
 
     /** Like {@link #packValues}, for each value minus {@code base}. */
-    static void packDistances(
+    public static void packDistances(
             long[] values, long base, int start, int end, int width, int slotCount, ByteWriter writer) {
         int byteCount = computeByteCount(slotCount, width);
         ByteBuffer output = writer.reserveBytes(byteCount + PADDING_BYTES);

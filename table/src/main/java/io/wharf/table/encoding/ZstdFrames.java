@@ -8,14 +8,14 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Zstd frames after their lengths. Contexts are reused, because creating one takes as long as coding a small frame. */
-final class ZstdFrames {
+public final class ZstdFrames {
     private static final int COMPRESSION_LEVEL = 1;
     private static final Deque<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedDeque<>();
     private static final Deque<ZstdDecompressCtx> IDLE_DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
     private ZstdFrames() {}
 
-    static void writeFrame(ByteWriter writer, byte[] bytes, int offset, int byteCount) {
+    public static void writeFrame(ByteWriter writer, byte[] bytes, int offset, int byteCount) {
         byte[] frame = new byte[Math.toIntExact(Zstd.compressBound(byteCount))];
         ZstdCompressCtx compressor = Objects.requireNonNullElseGet(
                 IDLE_COMPRESSORS.pollFirst(), () -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
@@ -24,7 +24,7 @@ final class ZstdFrames {
         writer.reserveBytes(Integer.BYTES + frameBytes).putInt(frameBytes).put(frame, 0, frameBytes);
     }
 
-    static byte[] readFrame(ByteReader reader, int byteCount) {
+    public static byte[] readFrame(ByteReader reader, int byteCount) {
         byte[] frame = reader.readBytes(reader.getBuffer().getInt());
         ZstdDecompressCtx decompressor =
                 Objects.requireNonNullElseGet(IDLE_DECOMPRESSORS.pollFirst(), ZstdDecompressCtx::new);

@@ -45,6 +45,11 @@ public final class ParquetWriter {
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
     private static final int OUTPUT_BUFFER_BYTES = 1 << 18;
 
+    /** Appends to a file. The count of the stream is the offset in the file. */
+    public interface PrefixWriter {
+        void writePrefix(CountingOutputStream output) throws IOException;
+    }
+
     private final List<ColumnLayout> layouts;
     private final List<RowBatch> batches;
     private final FileSchema schema;
@@ -96,9 +101,15 @@ public final class ParquetWriter {
 
     /** Like {@link #writeFile(Path, List)}. It closes {@code file}. */
     public int writeFile(OutputStream file, List<EncodedRowGroup> rowGroups) throws IOException {
+        return writeFile(file, _ -> {}, rowGroups);
+    }
+
+    /** Like {@link #writeFile(OutputStream, List)}. {@code prefix} writes bytes that Parquet readers ignore, before the first row group. */
+    public int writeFile(OutputStream file, PrefixWriter prefix, List<EncodedRowGroup> rowGroups) throws IOException {
         try (CountingOutputStream output =
                 new CountingOutputStream(new BufferedOutputStream(file, OUTPUT_BUFFER_BYTES))) {
             output.write(MAGIC);
+            prefix.writePrefix(output);
             List<RowGroup> descriptions = new ArrayList<>();
             Queue<OffsetIndex> offsetIndexes = new ArrayDeque<>();
             for (EncodedRowGroup rowGroup : rowGroups) {

@@ -10,6 +10,7 @@ import io.wharf.table.ColumnSource;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.cache.FileScan;
+import io.wharf.table.slot.SlotBatch;
 import io.wharf.table.state.StoredFile;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -87,10 +88,21 @@ public record PartialFileCache(DataFileCache storedColumns) implements DataFileC
     }
 
     @Override
-    public Supplier<RowBatch> startRowRead(DataFile file, List<ColumnDefinition> columns, int[] positions) {
+    public SlotBatch createSlotBatch() {
+        return storedColumns.createSlotBatch();
+    }
+
+    @Override
+    public Supplier<RowBatch> startRowRead(
+            DataFile file, List<ColumnDefinition> columns, int[] positions, SlotBatch batch) {
         return file.inheritsAnyColumn(columns)
                 ? () -> readRows(file, columns, positions)
-                : storedColumns.startRowRead(file, columns, positions);
+                : storedColumns.startRowRead(file, columns, positions, batch);
+    }
+
+    @Override
+    public boolean readsOnlySlots(DataFile file, List<ColumnDefinition> columns, int[] positions) {
+        return !file.inheritsAnyColumn(columns) && storedColumns.readsOnlySlots(file, columns, positions);
     }
 
     @Override

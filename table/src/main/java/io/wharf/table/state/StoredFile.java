@@ -27,8 +27,10 @@ import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.partial.BaseFiles;
 import io.wharf.table.partial.PartialFile;
 import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.DataFileDescriptorOrBuilder;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.slot.SlotArrays;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -210,7 +212,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     @Override
     public int estimateLargeValueBytes(int columnId) {
         // A large file without a trailer is older than the record of value sizes.
-        long rowBytes = ObjectTrailer.hasTrailer(descriptor.getObject()) ? 0 : getSizeBytes() / getRowCount();
+        long rowBytes = ObjectTrailer.hasTrailer(descriptor.getObject()) ? 0 : getColumnBytes() / getRowCount();
         return descriptor.getLargeValueBytesOrDefault(
                 columnId, rowBytes < 2 * MIN_LARGE_VALUE_BYTES ? 0 : (int) rowBytes);
     }
@@ -218,6 +220,21 @@ public final class StoredFile implements DataFile, SegmentRows {
     @Override
     public long getSizeBytes() {
         return descriptor.getObject().getSizeBytes();
+    }
+
+    @Override
+    public long getColumnBytes() {
+        return getSizeBytes() - countSlotBytes(descriptor);
+    }
+
+    /** Returns the size of the slots, with which the file starts. */
+    public static long countSlotBytes(DataFileDescriptorOrBuilder descriptor) {
+        return SlotArrays.getSizeBytes(descriptor.getRowSlots().getSlots());
+    }
+
+    @Override
+    public boolean hasRowSlots() {
+        return descriptor.hasRowSlots();
     }
 
     @Override

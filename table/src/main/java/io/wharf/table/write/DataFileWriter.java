@@ -1,6 +1,9 @@
 package io.wharf.table.write;
 
+import com.google.common.collect.Lists;
+import com.google.common.io.CountingOutputStream;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.FutureResults;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -30,10 +33,14 @@ import io.wharf.table.partial.SliceSizer;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.slot.RowSlotEncoder;
+import io.wharf.table.slot.SlotArrays;
+import io.wharf.table.slot.SlotContents;
 import io.wharf.table.state.FileStatisticsEncoding;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,6 +61,14 @@ final class DataFileWriter implements AutoCloseable {
     private static final long MAX_PARTIAL_ROW_BYTES = 8L << 20;
 
     static final int COMPLETED_BATCH_ROW_COUNT = 1024;
+
+    /** With the default limit of rows in a file, one gets row slots from 1 MB of values. */
+    private static final int MIN_SLOTTED_BYTES_PER_FILE_ROW = 1;
+
+    /** Writes encoded slots, and adds them to the descriptor of their file. */
+    private interface SlotWriter {
+        void writeSlots(CountingOutputStream output, DataFileDescriptor.Builder descriptor) throws IOException;
+    }
 
     private final UploadScope scope;
     private final TableStorage storage;
@@ -357,12 +372,19 @@ final class DataFileWriter implements AutoCloseable {
                         () -> storage.getEncodingMemory().runTask(2 * chunkBytes, () -> writer.encodeRowGroup(index))))
                 .toList();
         return CompletableFuture.allOf(encodings.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(_ -> storage.getTransferWorkers().submitTask(() -> {
+                .thenCombine(startRowSlots(content), (_, rowSlots) -> rowSlots)
+                .thenCompose(rowSlots -> storage.getTransferWorkers().submitTask(() -> {
                     List<EncodedRowGroup> rowGroups =
                             encodings.stream().map(CompletableFuture::join).toList();
                     DataFileDescriptor.Builder descriptor = DataFileDescriptor.newBuilder();
+                    ObjectReference object = uploadObject(
+                            "parquet",
+                            file -> writer.writeFile(
+                                    file, output -> rowSlots.writeSlots(output, descriptor), rowGroups));
+                    // Scans never read the slots, and lookups use the columns while those are cached.
+                    storage.getBlockCache().evictPrefix(object, StoredFile.countSlotBytes(descriptor));
                     return (content.bases() == null ? descriptor : descriptor.setBases(content.bases()))
-                            .setObject(uploadObject("parquet", output -> writer.writeFile(output, rowGroups)))
+                            .setObject(object)
                             .setLayoutVersion(ParquetFiles.LAYOUT_VERSION)
                             .setRowCount(batches.stream()
                                     .mapToInt(RowBatch::rowCount)
@@ -377,6 +399,25 @@ final class DataFileWriter implements AutoCloseable {
                                             .toList(),
                                     writer::findShortDecimalType));
                 }));
+    }
+
+    /** Only a table with a key or an index has lookups. A small file is read whole, or soon merged. */
+    private CompletableFuture<SlotWriter> startRowSlots(FileContent content) {
+        if (!storage.getClusterFormat().allowsFeature(FormatFeature.ROW_SLOTS)
+                || (table.primaryKey().isEmpty() && table.indexes().isEmpty())
+                || content.batches().stream().mapToLong(RowBatch::getSizeBytes).sum()
+                        < (long) storage.getOptions().fileRowCount() * MIN_SLOTTED_BYTES_PER_FILE_ROW) {
+            return CompletableFuture.completedFuture((_, _) -> {});
+        }
+        return submitStep(() -> new RowSlotEncoder(content.columns(), content.batches()))
+                .thenCompose(encoder -> {
+                    List<CompletableFuture<SlotContents>> groups = IntStream.range(0, encoder.getGroupCount())
+                            .mapToObj(index -> submitStep(() -> encoder.encodeGroup(index)))
+                            .toList();
+                    return CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new))
+                            .thenApply(_ -> (output, descriptor) -> descriptor.setRowSlots(encoder.describeSlots(
+                                    SlotArrays.writeSlots(Lists.transform(groups, CompletableFuture::join), output))));
+                });
     }
 
     private ObjectReference uploadObject(String extension, TableStorage.ContentWriter writer) {

@@ -13,7 +13,9 @@ import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.parquet.ParquetWriter;
+import io.wharf.table.slot.SlotBatch;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,9 +35,13 @@ final class ColdLookups {
 
     private static final long PAGE_READ_NANOS = 15_000;
 
+    /** The same for a row slot. */
+    private static final long SLOT_READ_NANOS = 30_000;
+
     /** A lookup of more pages decodes its files in parallel. */
     private static final int MAX_SERIAL_PAGE_COUNT = 2048;
 
+    private static final int TYPICAL_SLOT_BYTES = 4 << 10;
     private static final int FILES_PER_DECODER = 12;
 
     private static final int MAX_QUEUED_LOAD_COUNT = 64;
@@ -64,9 +70,62 @@ final class ColdLookups {
             throw new FallbackException("the rows of the lookup are too large for the heap");
         }
         cancellation.throwIfCancelled();
+        List<ColumnDefinition> columns = listColumns(demand.uses());
+        BitSet slottedIndexes = new BitSet();
+        long slottedRowCount = 0;
+        long valueCount = 0;
+        for (int index = 0; index < found.size(); index++) {
+            TableCache.SegmentRows rows = found.get(index);
+            if (rows.reader().getStructures() instanceof FileStructures file && !file.recordDemand(demand)) {
+                valueCount += (long) rows.positions().size() * columns.size();
+                if (cache.getFiles()
+                        .readsOnlySlots(
+                                file.getFile(), columns, rows.positions().toIntArray())) {
+                    slottedIndexes.set(index);
+                    slottedRowCount += rows.positions().size();
+                }
+            }
+        }
+        // Other threads decode the values, so their slots are charged here.
+        AllocationBudget.chargeBytes(Long.BYTES * valueCount, Ints.saturatedCast(valueCount));
+        List<TableCache.SegmentRows> result = new ArrayList<>(found);
+        if (!slottedIndexes.isEmpty()) {
+            long reservedBytes = Math.min(2L * SlotBatch.MAX_WINDOW_BYTES, slottedRowCount * TYPICAL_SLOT_BYTES);
+            var _ = cancellation.runWithCancellableWaits(() -> STARTED_READS.runTask(reservedBytes, () -> {
+                readSlots(result, slottedIndexes, demand, columns);
+                return result;
+            }));
+        }
+        return slottedIndexes.cardinality() == result.size() ? result : readPages(result, demand, cancellation);
+    }
+
+    /** Replaces the elements of {@code found} at {@code indexes} with their values, which one request reads. */
+    private void readSlots(
+            List<TableCache.SegmentRows> found, BitSet indexes, ColumnDemand demand, List<ColumnDefinition> columns) {
+        long startNanos = System.nanoTime();
+        SlotBatch slots = cache.getFiles().createSlotBatch();
+        List<FileStructures> files = new ArrayList<>();
+        List<Supplier<RowBatch>> reads = new ArrayList<>();
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            files.add((FileStructures) found.get(index).reader().getStructures());
+            reads.add(files.getLast()
+                    .startRowRead(demand.uses(), found.get(index).positions().toIntArray(), slots));
+        }
+        List<RowBatch> values = reads.stream().map(Supplier::get).toList();
+        long meanNanos = (System.nanoTime() - startNanos) / files.size();
+        for (int rank = 0, index = indexes.nextSetBit(0); index >= 0; rank++, index = indexes.nextSetBit(index + 1)) {
+            found.set(
+                    index,
+                    found.get(index).replaceWithValues(columns, values.get(rank).columns()));
+            long cpuNanos = SLOT_READ_NANOS * values.get(rank).rowCount();
+            recordRead(files.get(rank), demand, Math.max(cpuNanos, meanNanos), cpuNanos);
+        }
+    }
+
+    private List<TableCache.SegmentRows> readPages(
+            List<TableCache.SegmentRows> found, ColumnDemand demand, Cancellation cancellation) {
         long pageCount = 0;
         long startedBytes = 0;
-        long valueCount = 0;
         int coldFileCount = 0;
         boolean canStartReads = true;
         for (TableCache.SegmentRows rows : found) {
@@ -74,16 +133,15 @@ final class ColdLookups {
                 long filePageCount =
                         estimatePageCount(file, demand, rows.positions().size());
                 pageCount += filePageCount;
-                valueCount += (long) rows.positions().size() * demand.uses().size();
                 coldFileCount++;
                 startedBytes +=
                         Math.min(DataFileCache.MAX_STARTED_READ_BYTES, filePageCount * ObjectTrailer.BLOCK_BYTES);
                 canStartReads &= file.getFile().isPaged() && !file.getFile().isPartial();
             }
         }
-        // Other threads decode the values, so their slots are charged here.
-        AllocationBudget.chargeBytes(Long.BYTES * valueCount, Ints.saturatedCast(valueCount));
-        if (!canStartReads || pageCount > MAX_SERIAL_PAGE_COUNT) {
+        if (coldFileCount == 0) {
+            return found;
+        } else if (!canStartReads || pageCount > MAX_SERIAL_PAGE_COUNT) {
             return readInParallel(found, demand, cancellation);
         }
         long reservedBytes = startedBytes;
@@ -158,15 +216,20 @@ final class ColdLookups {
     Supplier<RowBatch> startRowRead(FileStructures file, List<ColumnUse> uses, int[] positions) {
         ColumnDemand demand = new ColumnDemand(uses, false, 0, ColumnCache.getClockSeconds());
         file.countLookup();
-        return file.recordDemand(demand) ? file.startRowRead(uses, positions) : startColdRead(file, demand, positions);
+        return file.recordDemand(demand)
+                ? () -> file.readRows(uses, positions)
+                : startColdRead(file, demand, positions);
     }
 
     private Supplier<RowBatch> startColdRead(FileStructures file, ColumnDemand demand, int[] positions) {
         long startNanos = System.nanoTime();
-        Supplier<RowBatch> read = file.startRowRead(demand.uses(), positions);
+        long cpuNanos = cache.getFiles().readsOnlySlots(file.getFile(), listColumns(demand.uses()), positions)
+                ? SLOT_READ_NANOS * positions.length
+                : FILE_READ_NANOS + PAGE_READ_NANOS * estimatePageCount(file, demand, positions.length);
+        Supplier<RowBatch> read =
+                file.startRowRead(demand.uses(), positions, cache.getFiles().createSlotBatch());
         return () -> {
             RowBatch rows = read.get();
-            long cpuNanos = FILE_READ_NANOS + PAGE_READ_NANOS * estimatePageCount(file, demand, positions.length);
             recordRead(file, demand, Math.max(cpuNanos, System.nanoTime() - startNanos), cpuNanos);
             return rows;
         };

@@ -12,6 +12,7 @@ import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.ColumnSource;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.slot.SlotBatch;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -140,11 +141,11 @@ final class FileStructures extends SegmentStructures<FileColumn> {
 
     /** Returns the values of {@code uses} at the ascending {@code positions}. It reads from Parquet only the columns that are not cached. */
     RowBatch readRows(List<ColumnUse> uses, int[] positions) {
-        return startRowRead(uses, positions).get();
+        return startRowRead(uses, positions, cache.getFiles().createSlotBatch()).get();
     }
 
     /** Like {@link io.wharf.table.DataFileCache#startRowRead}, for {@link #readRows}. */
-    Supplier<RowBatch> startRowRead(List<ColumnUse> uses, int[] positions) {
+    Supplier<RowBatch> startRowRead(List<ColumnUse> uses, int[] positions, SlotBatch slots) {
         List<@Nullable ColumnVector> cachedVectors = new ArrayList<>(uses.size());
         List<ColumnDefinition> missingColumns = new ArrayList<>();
         for (ColumnUse use : uses) {
@@ -157,7 +158,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         }
         Supplier<RowBatch> missingValues = missingColumns.isEmpty()
                 ? () -> new RowBatch(List.of(), positions.length)
-                : cache.getFiles().startRowRead(file, missingColumns, positions);
+                : cache.getFiles().startRowRead(file, missingColumns, positions, slots);
         return () -> {
             Iterator<ColumnVector> readVectors = missingValues.get().columns().iterator();
             List<ColumnVector> vectors = new ArrayList<>(uses.size());

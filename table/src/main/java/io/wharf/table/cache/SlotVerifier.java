@@ -1,0 +1,108 @@
+package io.wharf.table.cache;
+
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.DataFileCache;
+import io.wharf.table.proto.RowSlots;
+import io.wharf.table.slot.RowSlotDecoder;
+import io.wharf.table.slot.SlotBatch;
+import io.wharf.table.state.FileStatisticsEncoding;
+import io.wharf.table.state.StoredFile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the slots of a data file with its Parquet columns, which are authoritative. */
+public final class SlotVerifier {
+    private SlotVerifier() {}
+
+    /** Describes the first difference. Throws XX001 if a slot has a wrong checksum. */
+    public static Optional<String> findDifference(StoredFile file) {
+        RowSlots slots = file.getDescriptor().getRowSlots();
+        List<ColumnDefinition> columns =
+                FileStatisticsEncoding.decodeStatistics(file.getDescriptor().getStatistics()).entrySet().stream()
+                        .filter(entry -> RowSlotDecoder.findColumnIndex(slots, entry.getKey()) >= 0)
+                        .map(entry -> new ColumnDefinition(
+                                entry.getKey(), "", entry.getValue().storedType(), false))
+                        .toList();
+        if (columns.isEmpty()) {
+            return Optional.empty();
+        }
+        DataFileCache files = file.getStorage().getFileCache();
+        try (RowStream batches = files.readColumns(file, columns)) {
+            int firstPosition = 0;
+            for (RowBatch rows = batches.readBatch(); rows != null; rows = batches.readBatch()) {
+                int[] positions = Indexes.createRange(firstPosition, firstPosition + rows.rowCount());
+                List<@Nullable ColumnVector> vectors = readSlots(file, columns, positions);
+                for (int index = 0; index < columns.size(); index++) {
+                    int row = findDifferentRow(rows.getColumn(index), vectors.get(index));
+                    if (row >= 0) {
+                        return Optional.of("has a row slot that differs from column %d at position %d"
+                                .formatted(columns.get(index).id(), firstPosition + row));
+                    }
+                }
+                firstPosition += rows.rowCount();
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static List<@Nullable ColumnVector> readSlots(
+            StoredFile file, List<ColumnDefinition> columns, int[] positions) {
+        RowSlots slots = file.getDescriptor().getRowSlots();
+        SlotBatch batch = file.getStorage().getFileCache().createSlotBatch();
+        RowSlotDecoder decoder = new RowSlotDecoder(slots, file.getRowCount(), columns, positions);
+        Arrays.stream(RowSlotDecoder.listSlotIndexes(slots, positions))
+                .mapToObj(index -> batch.addSlot(file.getDescriptor().getObject(), slots.getSlots(), index))
+                .toList()
+                .forEach(content -> decoder.decodeSlot(content.get()));
+        return decoder.buildColumns();
+    }
+
+    /** Returns -1 if there is none, or if {@code actual} is null because the slots omit one of its values. */
+    private static int findDifferentRow(ColumnVector expected, @Nullable ColumnVector actual) {
+        return actual == null
+                ? -1
+                : IntStream.range(0, expected.size())
+                        .filter(row -> !haveSameValue(expected, actual, row))
+                        .findFirst()
+                        .orElse(-1);
+    }
+
+    private static boolean haveSameValue(ColumnVector expected, ColumnVector actual, int row) {
+        if (expected.isNull(row) || actual.isNull(row)) {
+            return expected.isNull(row) == actual.isNull(row);
+        }
+        return switch (expected) {
+            case LongVector longs -> longs.getLong(row) == ((LongVector) actual).getLong(row);
+            case BytesVector strings -> {
+                BytesVector other = (BytesVector) actual;
+                yield Arrays.equals(
+                        strings.getBytes(),
+                        strings.getOffsets()[row],
+                        strings.getOffsets()[row + 1],
+                        other.getBytes(),
+                        other.getOffsets()[row],
+                        other.getOffsets()[row + 1]);
+            }
+            default -> areEqual(expected.getValue(row), actual.getValue(row));
+        };
+    }
+
+    private static boolean areEqual(@Nullable Object expected, @Nullable Object actual) {
+        if (expected instanceof List<?> elements && actual instanceof List<?> others) {
+            return elements.size() == others.size()
+                    && IntStream.range(0, elements.size())
+                            .allMatch(index -> areEqual(elements.get(index), others.get(index)));
+        }
+        return Objects.deepEquals(expected, actual);
+    }
+}
