@@ -80,6 +80,16 @@ public final class RunRecords {
         return Optional.of(List.copyOf(runsById.values()));
     }
 
+    /** Returns a new run, unless there are no {@code parts}. */
+    static Optional<ProjectionRunRecord> createRun(List<ProjectionPart> parts) {
+        return parts.isEmpty()
+                ? Optional.empty()
+                : Optional.of(ProjectionRunRecord.newBuilder()
+                        .setId(RunMergePolicy.createRunId())
+                        .addAllParts(parts)
+                        .build());
+    }
+
     static long getTimeFloor(ProjectionRunRecord run) {
         return run.hasTimeFloor() ? run.getTimeFloor() : Long.MIN_VALUE;
     }

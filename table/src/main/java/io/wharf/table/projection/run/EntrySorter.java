@@ -1,0 +1,112 @@
+package io.wharf.table.projection.run;
+
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.projection.SignedRows;
+import java.util.Arrays;
+
+/** Sorts entries, adds the counts of equal ones, and drops zeros. It is a natural merge sort, so it also merges sorted slices. */
+final class EntrySorter {
+    private final RunLayout layout;
+    private final RowBatch rows;
+
+    /** Whether {@link #prefixes} and {@link #times} decide the order of keys. */
+    private final boolean hasIntegerKeys;
+
+    private final long[] prefixes;
+    private final long[] times;
+
+    private EntrySorter(RunLayout layout, RowBatch rows) {
+        this.layout = layout;
+        this.rows = rows;
+        times = layout.getTimes(rows).getValues();
+        // Without a prefix, the first column is the time.
+        prefixes = rows.getColumn(0) instanceof LongVector first ? first.getValues() : times;
+        hasIntegerKeys = layout.getPrefixCount() <= 1
+                && rows.getColumn(0) instanceof LongVector
+                && !hasNulls(rows.getColumn(0))
+                && !hasNulls(layout.getTimes(rows));
+    }
+
+    static SignedRows sortEntries(RunLayout layout, SignedRows entries) {
+        EntrySorter sorter = new EntrySorter(layout, entries.rows());
+        int[] order = sorter.sortRows();
+        long[] counts = new long[order.length];
+        int keptCount = 0;
+        for (int index = 0; index < order.length; ) {
+            int row = order[index++];
+            long count = entries.counts()[row];
+            while (index < order.length && sorter.compareRows(row, order[index]) == 0) {
+                count = Math.addExact(count, entries.counts()[order[index++]]);
+            }
+            if (count != 0) {
+                order[keptCount] = row;
+                counts[keptCount++] = count;
+            }
+        }
+        return new SignedRows(entries.rows().gather(order, keptCount), counts);
+    }
+
+    static boolean hasNulls(ColumnVector column) {
+        boolean[] nulls = column.getNulls();
+        for (int row = 0; nulls != null && row < column.size(); row++) {
+            if (nulls[row]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int compareRows(int left, int right) {
+        if (!hasIntegerKeys) {
+            return layout.compareEntries(rows, left, rows, right);
+        }
+        if (prefixes[left] != prefixes[right]) {
+            return prefixes[left] < prefixes[right] ? -1 : 1;
+        }
+        if (times[left] != times[right]) {
+            return times[left] < times[right] ? -1 : 1;
+        }
+        return layout.compareOtherColumns(rows, left, rows, right);
+    }
+
+    private int[] sortRows() {
+        int rowCount = rows.rowCount();
+        int[] order = Indexes.createRange(0, rowCount);
+        int[] buffer = new int[rowCount];
+        int[] runStarts = new int[rowCount + 1];
+        int runCount = 0;
+        for (int row = 0; row < rowCount; row++) {
+            if (row == 0 || compareRows(row - 1, row) > 0) {
+                runStarts[runCount++] = row;
+            }
+        }
+        runStarts[runCount] = rowCount;
+        mergeRuns(order, buffer, runStarts, 0, runCount);
+        return order;
+    }
+
+    /** Splits at the run that starts nearest to the middle row, so that a long run takes part in few merges. */
+    private void mergeRuns(int[] order, int[] buffer, int[] runStarts, int firstRun, int endRun) {
+        if (endRun - firstRun < 2) {
+            return;
+        }
+        int start = runStarts[firstRun];
+        int end = runStarts[endRun];
+        int found = Arrays.binarySearch(runStarts, firstRun + 1, endRun - 1, (start + end) >>> 1);
+        int middleRun = found < 0 ? -found - 1 : found;
+        mergeRuns(order, buffer, runStarts, firstRun, middleRun);
+        mergeRuns(order, buffer, runStarts, middleRun, endRun);
+        int middle = runStarts[middleRun];
+        System.arraycopy(order, start, buffer, start, middle - start);
+        int left = start;
+        int right = middle;
+        int position = start;
+        while (left < middle && right < end) {
+            order[position++] = compareRows(buffer[left], order[right]) <= 0 ? buffer[left++] : order[right++];
+        }
+        System.arraycopy(buffer, left, order, position, middle - left);
+    }
+}

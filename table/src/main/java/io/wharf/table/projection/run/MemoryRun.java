@@ -1,0 +1,83 @@
+package io.wharf.table.projection.run;
+
+import io.wharf.table.projection.ProjectionShape;
+import io.wharf.table.projection.SignedRows;
+import io.wharf.table.proto.ProjectionPart;
+import java.io.ByteArrayOutputStream;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A run on the heap. It has the format of a stored part, so it is as compact and has the same totals. */
+public final class MemoryRun extends ProjectionRun {
+    /** Lower than that of stored runs, because pending runs are merged for each commit, and read without I/O. */
+    private static final int SIZE_RATIO = 2;
+
+    /** The descriptor and the objects around it. */
+    private static final int OVERHEAD_BYTES = 1024;
+
+    private MemoryRun(List<Part> parts, long timeFloor) {
+        super(parts, timeFloor);
+    }
+
+    public static MemoryRun create(ProjectionShape shape, SignedRows rows) {
+        return create(new RunLayout(shape), RunOptions.DEFAULT, rows);
+    }
+
+    static MemoryRun create(RunLayout layout, RunOptions options, SignedRows rows) {
+        Iterator<SignedRows> batches =
+                List.of(EntrySorter.sortEntries(layout, rows)).iterator();
+        return writeRun(layout, options, () -> batches.hasNext() ? batches.next() : null);
+    }
+
+    public static MemoryRun mergeRuns(ProjectionShape shape, List<MemoryRun> runs) {
+        if (runs.size() == 1) {
+            return runs.getFirst();
+        }
+        RunLayout layout = new RunLayout(shape);
+        return writeRun(layout, RunOptions.DEFAULT, EntryMerge.mergeAll(PageLoader.createForMemory(layout), runs));
+    }
+
+    /** Returns runs with the entries of {@code runs} and {@code addedRun}. Their number is logarithmic in their entries. */
+    public static List<MemoryRun> appendRun(ProjectionShape shape, List<MemoryRun> runs, MemoryRun addedRun) {
+        List<MemoryRun> sortedRuns = Stream.concat(runs.stream(), Stream.of(addedRun))
+                .filter(run -> run.getEntryCount() > 0)
+                .sorted(Comparator.comparingLong(MemoryRun::getEntryCount))
+                .toList();
+        int inputCount = RunMergePolicy.countInputs(sortedRuns, MemoryRun::getEntryCount, SIZE_RATIO);
+        if (inputCount < 2) {
+            return sortedRuns;
+        }
+        return Stream.concat(
+                        Stream.of(mergeRuns(shape, sortedRuns.subList(0, inputCount))),
+                        sortedRuns.stream().skip(inputCount))
+                .filter(run -> run.getEntryCount() > 0)
+                .toList();
+    }
+
+    /** Returns this run without the entries whose time is before {@code time}. NULL times remain. */
+    public MemoryRun dropEntriesBefore(long time) {
+        return new MemoryRun(getParts(), Math.max(time, getTimeFloor()));
+    }
+
+    /** Returns the size on the heap, of which decoded nodes take up to a fifth. */
+    public long getSizeBytes() {
+        return OVERHEAD_BYTES
+                + getParts().stream().mapToLong(Part::getHeapContentBytes).sum() * 5 / 4;
+    }
+
+    private static MemoryRun writeRun(RunLayout layout, RunOptions options, EntrySource source) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream(4096);
+        PartWriter writer = new PartWriter(layout, options, output);
+        for (SignedRows batch = source.readEntries(); batch != null; batch = source.readEntries()) {
+            writer.addEntries(batch);
+        }
+        if (writer.getEntryCount() == 0) {
+            return new MemoryRun(List.of(), Long.MIN_VALUE);
+        }
+        ProjectionPart descriptor = writer.finishPart().build();
+        return new MemoryRun(
+                List.of(new Part(descriptor, descriptor.getEntryCount(), output.toByteArray())), Long.MIN_VALUE);
+    }
+}

@@ -1,0 +1,37 @@
+package io.wharf.table.projection.run;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
+import org.jspecify.annotations.Nullable;
+
+/** The decoded nodes of stored parts that are used most. Thread-safe. */
+final class NodeCache {
+    /** Object keys are never reused, so the process needs only one. */
+    static final NodeCache SHARED = new NodeCache();
+
+    private record Key(String objectKey, long offset) {}
+
+    private final Cache<Key, Node> nodes = MemoryPool.HEAP.registerCache(
+            MemoryUse.COLUMN_CACHE,
+            Caffeine.newBuilder()
+                    .executor(Runnable::run)
+                    .maximumWeight(MemoryUse.COLUMN_CACHE.getLimitBytes() / 4)
+                    .<Key, Node>weigher((_, node) -> node.estimateHeapBytes())
+                    .build());
+
+    @Nullable
+    Node findNode(Part part, Node.Reference reference) {
+        return nodes.getIfPresent(createKey(part, reference));
+    }
+
+    void putNode(Part part, Node.Reference reference, Node node) {
+        nodes.put(createKey(part, reference), node);
+    }
+
+    private static Key createKey(Part part, Node.Reference reference) {
+        return new Key(
+                part.getDescriptor().getObject().getKey(), reference.page().offset());
+    }
+}

@@ -1,0 +1,60 @@
+package io.wharf.table.projection.run;
+
+import io.wharf.table.TableStorage;
+import io.wharf.table.projection.SignedRows;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.ProjectionPart;
+import io.wharf.table.write.UploadScope;
+import java.io.BufferedOutputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Merges runs into new objects. {@code uploadListener} receives the key of each. Thread-safe. */
+record PartUploader(UploadScope scope, RunLayout layout, RunOptions options, Consumer<String> uploadListener) {
+    private static final long MAX_PART_BYTES = 256 << 20;
+
+    /** A part ends at the rows of this many data files, which keeps its ordinals small. */
+    private static final long MAX_FILES_PER_PART = 32;
+
+    List<ProjectionPart> uploadParts(List<? extends ProjectionRun> runs) {
+        TableStorage storage = scope.storage();
+        EntryMerge merge = EntryMerge.mergeAll(
+                new PageLoader(layout, new SequentialPageReader(storage.getObjectReader()), null), runs);
+        long maxEntryCount =
+                Math.min(1 << 30, MAX_FILES_PER_PART * storage.getOptions().fileRowCount());
+        List<ProjectionPart> parts = new ArrayList<>();
+        for (SignedRows batch = merge.readEntries(); batch != null; batch = merge.readEntries()) {
+            if (Entries.countEntries(batch) > 0) {
+                parts.add(uploadPart(batch, merge, maxEntryCount));
+            }
+        }
+        return parts;
+    }
+
+    private ProjectionPart uploadPart(SignedRows firstBatch, EntryMerge merge, long maxEntryCount) {
+        ProjectionPart.Builder descriptor = ProjectionPart.newBuilder();
+        ObjectReference object = scope.storage().createObject(scope.createDataKey("projection"), output -> {
+            OutputStream bufferedOutput = new BufferedOutputStream(output, 1 << 16);
+            PartWriter writer = new PartWriter(layout, options, bufferedOutput);
+            SignedRows batch = firstBatch;
+            try {
+                while (batch != null) {
+
+                    writer.addEntries(batch);
+                    boolean isFull = writer.getSizeBytes() >= MAX_PART_BYTES || writer.getEntryCount() >= maxEntryCount;
+                    batch = isFull ? null : merge.readEntries();
+                }
+                descriptor.mergeFrom(writer.finishPart().build());
+            } catch (UncheckedIOException failure) {
+                throw failure.getCause();
+            }
+            bufferedOutput.flush();
+            return 0;
+        });
+        uploadListener.accept(object.getKey());
+        return descriptor.setObject(object).build();
+    }
+}

@@ -1,0 +1,50 @@
+package io.wharf.table.projection.run;
+
+import io.wharf.common.memory.MemoryAccount;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
+
+/** The bytes that one operation has charged to an account. One thread at a time uses it. */
+final class Reservation implements AutoCloseable {
+    private static final MemoryAccount QUERIES = MemoryPool.HEAP.openAccount(MemoryUse.QUERY_VALUES);
+    private static final MemoryAccount WRITERS = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS);
+
+    /** Most queries stay below one unit, and do not touch the shared account. */
+    private static final long UNIT_BYTES = 256 << 10;
+
+    private final MemoryAccount account;
+    private long reservedBytes;
+
+    private Reservation(MemoryAccount account) {
+        this.account = account;
+    }
+
+    static Reservation openForQuery() {
+        return new Reservation(QUERIES);
+    }
+
+    static Reservation openForWriter() {
+        return new Reservation(WRITERS);
+    }
+
+    /** Throws 53000 if the account refuses. */
+    void resizeTo(long sizeBytes) {
+        if (!tryResizeTo(sizeBytes)) {
+            throw account.createRefusal();
+        }
+    }
+
+    boolean tryResizeTo(long sizeBytes) {
+        long roundedBytes = sizeBytes - sizeBytes % UNIT_BYTES;
+        if (roundedBytes != reservedBytes && !account.tryAcquireBytes(roundedBytes - reservedBytes)) {
+            return false;
+        }
+        reservedBytes = roundedBytes;
+        return true;
+    }
+
+    @Override
+    public void close() {
+        resizeTo(0);
+    }
+}

@@ -1,0 +1,136 @@
+package io.wharf.table.projection.run;
+
+import io.wharf.table.projection.SignedRows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the entries of some key ranges of one run, in either direction. It leaves the loading of pages to its {@link EntryMerge}. */
+final class RunCursor {
+    /** An unloaded node takes this share of a window, so that several are loaded together. */
+    private static final int NODES_PER_WINDOW = 16;
+
+    private static final class Item {
+        final KeyRange range;
+        final Part part;
+        final Node.Reference reference;
+        PageLoader.@Nullable Request request;
+
+        Item(KeyRange range, Part part, Node.Reference reference) {
+            this.range = range;
+            this.part = part;
+            this.reference = reference;
+        }
+
+        boolean isLoadedLeaf() {
+            return reference.isLeaf() && request != null && request.isLoaded();
+        }
+    }
+
+    private final PageLoader loader;
+    private final boolean isDescending;
+    private final int maxWindow;
+
+    /** The unread subtrees, in the order of the cursor. */
+    private final Deque<Item> items = new ArrayDeque<>();
+
+    /** How many leaves the next request has. It doubles with each block. */
+    private int window;
+
+    RunCursor(
+            PageLoader loader,
+            ProjectionRun run,
+            List<KeyRange> ranges,
+            boolean isDescending,
+            int firstWindow,
+            int maxWindow) {
+        this.loader = loader;
+        this.isDescending = isDescending;
+        this.maxWindow = maxWindow;
+        window = Math.min(firstWindow, maxWindow);
+        List<Item> roots = new ArrayList<>();
+        for (KeyRange range : ranges) {
+            KeyRange runRange = range.restrictTo(run);
+            runRange.selectParts(run).forEach(part -> roots.add(new Item(runRange, part, part.getRoot())));
+        }
+        items.addAll(isDescending ? roots.reversed() : roots);
+    }
+
+    boolean isExhausted() {
+        return items.isEmpty();
+    }
+
+    boolean hasLoadedBlock() {
+        return !items.isEmpty() && items.getFirst().isLoadedLeaf();
+    }
+
+    /** Returns whether the cursor has read so much that it will probably need more. */
+    boolean isReadingAhead() {
+        return window > 2;
+    }
+
+    /** Requests the next pages. It descends through the nodes that are loaded. */
+    void requestPages() {
+        List<Item> requestedItems = new ArrayList<>();
+        int weight = 0;
+        while (weight < window && !items.isEmpty()) {
+            Item item = items.removeFirst();
+            if (item.request == null) {
+                item.request = loader.requestChild(item.part, item.reference);
+            }
+            if (!item.reference.isLeaf() && item.request.isLoaded()) {
+                expandNode(item, item.request.getNode(item.reference));
+            } else {
+                requestedItems.add(item);
+                weight += item.reference.isLeaf() ? 1 : Math.ceilDiv(window, NODES_PER_WINDOW);
+            }
+        }
+        requestedItems.reversed().forEach(items::addFirst);
+    }
+
+    /** Returns the selected entries of the next loaded leaves, in ascending order. */
+    SignedRows takeBlock() {
+        List<Entries.Slice> slices = new ArrayList<>();
+        for (int leafCount = 0; leafCount < window && hasLoadedBlock(); leafCount++) {
+            slices.add(selectEntries(items.removeFirst()));
+        }
+        window = Math.min(2 * window, maxWindow);
+        return Entries.concatenateSlices(loader.getLayout().getTypes(), isDescending ? slices.reversed() : slices);
+    }
+
+    private void expandNode(Item item, Node node) {
+        int start = item.range.findStart(node.keys, 1) - 1;
+        int end = Math.min(item.range.findEnd(node.keys, start), node.getChildCount());
+        for (int index = 0; index < end - start; index++) {
+            int child = isDescending ? start + index : end - 1 - index;
+            if (node.ordinals[child + 1] > item.part.getFirstOrdinal()
+                    && node.ordinals[child] < item.part.getEndOrdinal()
+                    && item.range.mayOverlapKeys(node.keys, child)) {
+                items.addFirst(new Item(item.range, item.part, node.getChild(child)));
+            }
+        }
+    }
+
+    private Entries.Slice selectEntries(Item item) {
+        RunLayout layout = loader.getLayout();
+        ColumnPage leaf = Objects.requireNonNull(item.request).getLeaf();
+        int columnCount = layout.getTypes().size();
+        SignedRows entries = new SignedRows(leaf.getLeadingColumns(columnCount), leaf.getLongs(columnCount));
+        int baseOrdinal = item.reference.firstOrdinal();
+        int start = item.range.findStart(entries.rows(), Math.max(0, item.part.getFirstOrdinal() - baseOrdinal));
+        int end = Math.min(item.range.findEnd(entries.rows(), start), item.part.getEndOrdinal() - baseOrdinal);
+        if (start >= end || item.range.times().equals(TimeRanges.ALL)) {
+            return new Entries.Slice(entries, start, Math.max(start, end));
+        }
+        int[] rows = new int[end - start];
+        int rowCount = item.range
+                .times()
+                .selectRows(layout.getTimes(entries.rows()), start, end, rows, new int[rows.length], 0);
+        return rowCount == rows.length
+                ? new Entries.Slice(entries, start, end)
+                : new Entries.Slice(Entries.gatherEntries(entries, rows, rowCount));
+    }
+}

@@ -1,0 +1,78 @@
+package io.wharf.table.projection.run;
+
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.table.TableStorage;
+import io.wharf.table.page.PageReader;
+import io.wharf.table.projection.ProjectionReader;
+import io.wharf.table.projection.ProjectionShape;
+import io.wharf.table.projection.ProjectionShape.Measure;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the sum of stored and in-memory runs. Creating it reads nothing. A negative net count is error XX001, and an overload 53000. Thread-safe. */
+public final class RunReader implements ProjectionReader {
+    private final PageReader pages;
+    private final NodeCache nodes;
+    private final RunLayout layout;
+    private final List<? extends ProjectionRun> runs;
+
+    public RunReader(TableStorage storage, ProjectionShape shape, List<? extends ProjectionRun> runs) {
+        this(
+                addresses -> () -> storage.getLookupAdmission()
+                        .callRead(() -> storage.getPageReader().readPages(addresses)),
+                NodeCache.SHARED,
+                shape,
+                runs);
+    }
+
+    RunReader(PageReader pages, NodeCache nodes, ProjectionShape shape, List<? extends ProjectionRun> runs) {
+        this.pages = pages;
+        this.nodes = nodes;
+        this.runs = runs;
+        layout = new RunLayout(shape);
+    }
+
+    @Override
+    public ProjectionShape getShape() {
+        return layout.getShape();
+    }
+
+    @Override
+    public RowBatch readTotals(Selection selection, List<Integer> groupColumnIndexes, List<Measure> measures) {
+        RunSelection entries = selectEntries(selection);
+        TimeRanges times = TimeRanges.create(selection);
+        Totals totals = new Totals(layout, groupColumnIndexes, Aggregate.listAggregates(measures, layout.getTypes()));
+        if (totals.getAggregates().stream().noneMatch(Aggregate::isExtreme)) {
+            entries.addSignedEntries(times, totals);
+        } else if (TotalsScan.hasStoredTotals(layout, totals)) {
+            ExtremeSearch.resolveExtremes(entries, times, totals, entries.addSignedEntries(times, totals));
+        } else {
+            entries.addNetEntries(times, totals);
+        }
+        return TotalsResult.buildRows(layout, totals, measures);
+    }
+
+    @Override
+    public RowStream readRows(
+            Selection selection, List<Integer> columnIndexes, TimeOrder order, @Nullable Integer expectedRowCount) {
+        RunSelection entries = selectEntries(selection);
+        TimeRanges times = TimeRanges.create(selection);
+        int rowCount = Objects.requireNonNullElse(expectedRowCount, Integer.MAX_VALUE);
+        return new EntryRows(
+                order == TimeOrder.UNORDERED
+                        ? OrderedEntries.mergeOnDemand(entries, times, false, rowCount)
+                        : OrderedEntries.openEntries(entries, times, order == TimeOrder.DESCENDING, rowCount),
+                columnIndexes);
+    }
+
+    /** Returns all net entries in key order, also those with a negative count. */
+    public EntrySource readEntries() {
+        return EntryMerge.mergeAll(new PageLoader(layout, pages, nodes), runs);
+    }
+
+    private RunSelection selectEntries(Selection selection) {
+        return new RunSelection(new PageLoader(layout, pages, nodes), runs, selection.prefixes());
+    }
+}
