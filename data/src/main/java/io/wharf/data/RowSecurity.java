@@ -1,5 +1,6 @@
 package io.wharf.data;
 
+import java.util.function.LongUnaryOperator;
 import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,13 @@ public record RowSecurity(boolean enabled, boolean forced, List<RowPolicy> polic
                                 Stream.ofNullable(replacement))
                         .sorted(Comparator.comparing(RowPolicy::name))
                         .toList());
+    }
+
+    public RowSecurity mapRelationIds(LongUnaryOperator mapId) {
+        return new RowSecurity(
+                enabled,
+                forced,
+                policies.stream().map(policy -> policy.mapRelationIds(mapId)).toList());
     }
 
     /** Also removes the policies that have no other role. */

@@ -1,5 +1,7 @@
 package io.wharf.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,5 +78,19 @@ class PastVersionAccessTest extends AccessTestBase {
         first.expectError("RESTORE TABLE " + source.replace("FOR", "TO"), "42501");
         first.execute("CREATE TABLE accounts (id int)");
         first.expectError("SELECT * FROM " + source, "42501");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cloneKeepsRowSecurity(boolean clonesPastVersion) {
+        local.execute("""
+                ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO PUBLIC;
+                ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY first_row ON accounts USING (accounts.id = 1)""");
+        local.execute("CREATE TABLE copy CLONE accounts" + (clonesPastVersion ? createAsOfClause() : ""));
+        assertThat(first.query("SELECT id FROM copy")).containsExactly("1");
+        local.execute("DROP TABLE accounts");
+        assertThat(first.query("SELECT id FROM copy")).containsExactly("1");
+        assertThat(local.query("SELECT tablename FROM pg_policies")).containsExactly("copy");
     }
 }

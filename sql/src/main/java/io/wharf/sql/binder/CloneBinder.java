@@ -56,10 +56,13 @@ final class CloneBinder {
         CreateBinder creator = new CreateBinder(context);
         TableDefinition target = copyDefinition(source, creator.defineEmptyTable(clone.relation()));
         Map<Long, SequenceDefinition> sequencesByPastId = Map.of();
+        long targetId = target.id();
+        RowSecurity rowSecurity = catalog.getRowSecurity(source.id()).mapRelationIds(id -> id == source.id() ? targetId : id);
         if (pastTable != null) {
             PastReferences references = new PastReferences(context, pastTable, target, notices);
             sequencesByPastId = references.copyRestartedSequences();
             target = references.cloneDefaults(sequencesByPastId);
+            rowSecurity = references.restoreRowSecurity();
         }
         Command.ChangeSchema create =
                 creator.createRelation("CREATE TABLE", target, clone.relation().ifNotExists());
@@ -72,7 +75,7 @@ final class CloneBinder {
                 new Command.ChangeSchema(create.commandTag(), changes, notices),
                 source.id(),
                 target.id(),
-                RowSecurity.NONE);
+                rowSecurity);
     }
 
     Command bindRestore(SchemaSyntax.RestoreTable restore) {
