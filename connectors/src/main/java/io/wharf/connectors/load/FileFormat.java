@@ -21,13 +21,16 @@ enum FileFormat {
     JSON_LINES,
     PARQUET;
 
-    private static final int SIGNATURE_LENGTH = 256;
+    /** A line of a JSON lines file that has no row: a comment, or a Markdown fence. */
+    static final Pattern JSON_COMMENT = Pattern.compile("\uFEFF?\\h*+(?:(?:#|//)[^\r\n]*+|```\\w*+\\h*+)");
+
+    private static final int SIGNATURE_LENGTH = 4096;
     private static final int BUFFER_BYTES = 64 << 10;
 
     /** A binary Thrift field header follows the magic number, unlike in a CSV header that begins with PAR1. */
     private static final Pattern PARQUET_SIGNATURE = Pattern.compile("PAR1[^\\p{Print}\\s]");
 
-    private static final Pattern JSON_SIGNATURE = Pattern.compile("\uFEFF?\\s*(?<array>\\[\\s*)?\\{\\s*[\"}]");
+    private static final Pattern JSON_SIGNATURE = Pattern.compile("\uFEFF?(?:\\s*+" + JSON_COMMENT + ")*+\\s*(?<array>\\[\\s*)?\\{\\s*[\"}]");
 
     private static final Map<String, String> UNSUPPORTED_FORMATS = Map.of(
             "ARROW1\0", "an Arrow IPC file",

@@ -1,5 +1,7 @@
 package io.wharf.connectors.load;
 
+import java.util.regex.Pattern;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -29,17 +31,19 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A UTF-8 file with one JSON object on each line, whose keys name columns. Blank lines are skipped. */
+/** A UTF-8 file with one JSON object on each line, whose keys name columns. Blank lines, comments and Markdown fences are skipped. */
 final class JsonLinesFile implements InputFile {
     private static final int BATCH_ROW_COUNT = 4096;
     private static final int BATCH_BYTES = 1 << 19;
     private static final JsonFactory JSON_FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxStringLength(Integer.MAX_VALUE)
                     .build())
             .build();
     private static final CsvDialect NUMBER_DIALECT = new CsvDialect(StandardCharsets.UTF_8, null, null);
+    private static final Pattern NON_FINITE = Pattern.compile("NaN|[-+]?(INF|Infinity)");
     private static final int SKIPPED_INDEX = -1;
 
     private final InputStream input;
@@ -117,11 +121,13 @@ final class JsonLinesFile implements InputFile {
         try {
             while (rowCount < maxRowCount && (position < limit || !endOfInput)) {
                 int lineEnd = findLineEnd(position);
-                if (lineEnd < limit || endOfInput) {
+                // A CR at the end of the buffer may be followed by an LF.
+                if (lineEnd + 1 < limit || endOfInput) {
                     lineNumbers[rowCount] = ++lineNumber;
                     lineOffsets[rowCount] = position;
                     rowCount += appendLine(lineEnd, rowCount, builders) ? 1 : 0;
-                    position = lineEnd + 1;
+                    boolean isCrLf = lineEnd + 1 < limit && buffer[lineEnd] == '\r' && buffer[lineEnd + 1] == '\n';
+                    position = lineEnd + (isCrLf ? 2 : 1);
                 } else if (rowCount == 0) {
                     fillBuffer();
                 } else {
@@ -144,7 +150,7 @@ final class JsonLinesFile implements InputFile {
 
     private int findLineEnd(int offset) {
         int index = offset;
-        while (index < limit && buffer[index] != '\n') {
+        while (index < limit && buffer[index] != '\n' && buffer[index] != '\r') {
             index++;
         }
         return index;
@@ -160,8 +166,19 @@ final class JsonLinesFile implements InputFile {
         endOfInput = limit < length;
     }
 
-    /** Returns false if the line is blank. */
+    private boolean isComment(int lineEnd) {
+        return position < lineEnd
+                && buffer[position] != '{'
+                && FileFormat.JSON_COMMENT
+                        .matcher(new String(buffer, position, lineEnd - position, StandardCharsets.UTF_8))
+                        .matches();
+    }
+
+    /** Returns false if the line has no row. */
     private boolean appendLine(int lineEnd, int rowIndex, List<VectorBuilder> builders) throws IOException {
+        if (isComment(lineEnd)) {
+            return false;
+        }
         ResultColumn column = null;
         try {
             if (!Utf8.isValidText(buffer, position, lineEnd - position)) {
@@ -271,6 +288,9 @@ final class JsonLinesFile implements InputFile {
                     ? ScalarConversions.quoteJson(text)
                     : dialect.convertText(text, type, timeZone);
         }
+        if (token == JsonToken.VALUE_NUMBER_FLOAT && NON_FINITE.matcher(parser.getText()).matches() && family != TypeFamily.FRACTIONAL) {
+            return convertNonFinite(parser.getText(), type);
+        }
         if (token.isScalarValue()) {
             if (family == TypeFamily.DATE_TIME
                     || family == TypeFamily.BINARY
@@ -296,5 +316,13 @@ final class JsonLinesFile implements InputFile {
         int endOffset = (int) parser.skipChildren().currentLocation().getByteOffset();
         // The parser's offsets count from the start of the line.
         return new String(buffer, position + startOffset, endOffset - startOffset, StandardCharsets.UTF_8);
+    }
+
+    /** Python writes NaN for a missing value of any type. */
+    private static @Nullable String convertNonFinite(String text, SqlType type) {
+        if (text.equals("NaN")) {
+            return null;
+        }
+        throw new UsageException("the JSON value " + text + " has no equivalent in type " + type);
     }
 }

@@ -1,5 +1,10 @@
 package io.wharf.connectors.load;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Arrays;
+import java.io.BufferedInputStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -40,21 +45,53 @@ class JsonLinesFileTest {
             content.append(index == 0 ? "\uFEFF" : " ".repeat(random.nextInt(2)))
                     .append(mapper.writeValueAsString(
                             ImmutableMap.of("id", id, "note", note, "document", List.of(note))))
-                    .append(random.nextBoolean() ? "\n" : "\r\n\n");
+                    .append(List.of("\n", "\r", "\r\n\n").get(random.nextInt(3)));
             expectedRows.add(List.of(Long.toString(id), note, mapper.writeValueAsString(List.of(note))));
         }
+        List<List<Object>> rows = readRows(content.toString(), COLUMNS);
+        assertThat(rows.size()).isEqualTo(expectedRows.size());
+        IntStream.range(0, rows.size())
+                .forEach(index -> assertThat(rows.get(index)).isEqualTo(expectedRows.get(index)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "\uFEFF# orders\n\n// of May\r%s", "```jsonl\n%s```\n"})
+    void skipsCommentsAndFences(String template) throws IOException {
+        String content = template.formatted("{\"id\": 1}\r{\"id\": 2}\r");
+        assertThat(FileFormat.detectFormat(openContent(content), StandardCharsets.UTF_8))
+                .isEqualTo(FileFormat.JSON_LINES);
+        assertThat(readRows(content, COLUMNS.subList(0, 1))).containsExactly(List.of("1"), List.of("2"));
+    }
+
+    @Test
+    void countsEachLineEndingOnce() {
+        assertThatThrownBy(() -> readRows("{}\r\n".repeat(200_000) + "{}\r[]", COLUMNS))
+                .hasMessageContaining("line 200002");
+    }
+
+    @Test
+    void readsTheNonFiniteNumbersOfPython() {
+        List<ResultColumn> columns = List.of(COLUMNS.get(0), COLUMNS.get(1), new ResultColumn("ratio", SqlType.DOUBLE));
+        assertThat(readRows("{\"id\": NaN, \"note\": NaN, \"ratio\": NaN}\n{\"ratio\": -Infinity}", columns))
+                .containsExactly(Arrays.asList(null, null, "NaN"), Arrays.asList(null, null, "-Infinity"));
+        assertThatThrownBy(() -> readRows("{\"id\": Infinity}", columns))
+                .hasMessageContaining("Infinity has no equivalent in type bigint");
+    }
+
+    private static BufferedInputStream openContent(String content) {
+        return new BufferedInputStream(new ByteArrayInputStream(content.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static List<List<Object>> readRows(String content, List<ResultColumn> columns) {
         JsonLinesFile file = new JsonLinesFile(
-                new ByteArrayInputStream(content.toString().getBytes(StandardCharsets.UTF_8)),
-                new TargetTable("t", COLUMNS, Set.of(), List.of()),
+                openContent(content),
+                new TargetTable("t", columns, Set.of(), List.of()),
                 new CsvDialect(StandardCharsets.UTF_8, null, null),
                 ZoneOffset.UTC,
                 RowErrors.THROW,
                 ObjectMeter.UNLIMITED);
-        List<List<Object>> rows = file.readAllBatches().stream()
+        return file.readAllBatches().stream()
                 .flatMap(batch -> IntStream.range(0, batch.rowCount()).mapToObj(batch::getRow))
                 .toList();
-        assertThat(rows.size()).isEqualTo(expectedRows.size());
-        IntStream.range(0, rows.size())
-                .forEach(index -> assertThat(rows.get(index)).isEqualTo(expectedRows.get(index)));
     }
 }
