@@ -473,4 +473,18 @@ class StoredDefinitionTest extends EngineTestBase {
         assertThat(local.queryValue("INSERT INTO visits DEFAULT VALUES RETURNING id"))
                 .isEqualTo("1");
     }
+
+    @Test
+    void partitionCannotHaveItsOwnSequenceDefault() {
+        local.execute("""
+                CREATE SEQUENCE ids;
+                CREATE TABLE readings (id int, n serial, shared bigint DEFAULT nextval('ids')) PARTITION BY LIST (n);
+                CREATE TABLE first_readings PARTITION OF readings FOR VALUES IN (1);
+                CREATE TABLE detached (id int DEFAULT nextval('ids'), n int NOT NULL, shared bigint)""");
+        local.expectError("ALTER TABLE first_readings ALTER id SET DEFAULT nextval('ids')", "0A000");
+        local.expectError("ALTER TABLE first_readings ALTER n SET DEFAULT nextval('ids')", "0A000");
+        local.expectError("ALTER TABLE readings ATTACH PARTITION detached DEFAULT", "0A000");
+        local.execute("ALTER TABLE first_readings ALTER n SET DEFAULT nextval('readings_n_seq')");
+        local.execute("ALTER TABLE first_readings ALTER shared SET DEFAULT nextval('ids')");
+    }
 }

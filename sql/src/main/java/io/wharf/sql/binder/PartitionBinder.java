@@ -125,7 +125,7 @@ record PartitionBinder(BindContext context) {
                     "table \"%s\" must have the columns of \"%s\", in their order"
                             .formatted(table.name(), parent.name()));
         }
-        PartitionChanges.checkImplied(table, parent);
+        PartitionChanges.checkImplied(context.getEnvironment().catalog(), table, parent);
     }
 
     private List<Optional<String>> bindBound(Partitions partitions, SchemaSyntax.AddPartition add) {

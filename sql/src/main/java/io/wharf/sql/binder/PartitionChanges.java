@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.sql.system.RelationIndex;
+import io.wharf.data.SequenceDefinition;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -134,23 +136,47 @@ final class PartitionChanges {
                 .equals(Lists.transform(getTable(altered.id()).columns(), column -> column.withDefaultSql(null)))) {
             throw WharfException.createUnsupported("altering the columns of a partition");
         }
-        checkImplied(altered, parent);
+        checkImplied(catalog, altered, parent);
         changes.add(new SchemaChange.AlterRelation(derivePartition(altered, parent, parent)));
     }
 
     /** Throws 0A000 if {@code partition}, which has the columns of {@code parent}, has a constraint or default that the parent lacks. */
-    static void checkImplied(TableDefinition partition, TableDefinition parent) {
+    static void checkImplied(SchemaCatalog catalog, TableDefinition partition, TableDefinition parent) {
         List<Object> parentRules = new ArrayList<>(describeRules(parent));
         // pg_dump writes DEFAULT NULL for a serial column in a partition, whose generator only the parent has.
         parent.columns().stream()
                 .filter(column -> !hasDefaultWithoutSequence(column))
                 .forEach(column -> parentRules.add(List.of(column.name(), "NULL")));
+        partition.columns().stream()
+                .filter(column -> hasSerialDefault(catalog, column, parent))
+                .forEach(column -> parentRules.add(Arrays.asList(column.name(), column.defaultSql())));
         if (!partition.foreignKeys().isEmpty()
                 || !partition.identities().isEmpty()
                 || !parentRules.containsAll(describeRules(partition))) {
             throw WharfException.createUnsupported(
                     "a constraint, default or projection of a partition that its table lacks");
         }
+    }
+
+    /**
+     * Returns whether the default of {@code column}, which a partition has, uses a sequence that stands for the same column of {@code parent}.
+     * A dump sets the default that uses a table's own sequence after it has attached the partitions.
+     */
+    private static boolean hasSerialDefault(SchemaCatalog catalog, ColumnDefinition column, TableDefinition parent) {
+        List<Long> sequenceIds = SequenceReferences.listIds(column);
+        ColumnDefinition parentColumn = parent.columns().stream()
+                .filter(other -> other.name().equals(column.name()))
+                .findAny()
+                .orElseThrow();
+        SequenceDefinition.OwningColumn owner = new SequenceDefinition.OwningColumn(parent.id(), parentColumn.id());
+        return sequenceIds.size() == 1
+                && parentColumn.defaultSql() == null
+                && RelationIndex.of(catalog)
+                        .findSequence(sequenceIds.getFirst())
+                        .filter(sequence -> parent.findIdentity(parentColumn).isPresent()
+                                ? owner.equals(sequence.owningColumn())
+                                : sequence.isOwnedByTable(parent.id()))
+                        .isPresent();
     }
 
     private static List<Object> describeRules(TableDefinition table) {
@@ -169,9 +195,7 @@ final class PartitionChanges {
                                 .filter(ColumnDefinition::notNull)
                                 .map(column -> List.of(column.name())),
                         table.columns().stream()
-                                // A dump sets the default of a serial column of the parent after it has attached the
-                                // partitions.
-                                .filter(PartitionChanges::hasDefaultWithoutSequence)
+                                .filter(column -> column.defaultSql() != null)
                                 .map(column -> Arrays.asList(column.name(), column.defaultSql())))
                 .toList();
     }
