@@ -1,5 +1,7 @@
 package io.wharf.catalog;
 
+import com.google.common.collect.Maps;
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import java.util.Set;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param id identifies the role in access lists, and is never reused. A role that was stored without one has its name as id
  * @param verifier null if the role has no password, and so cannot authenticate
  * @param parentRoles the roles of which this one is a direct member, and whose privileges it inherits
+ * @param membershipMicros when each of those memberships began. One from before cluster format version 7 has no entry
  */
 public record Role(
         String id,
@@ -20,17 +23,23 @@ public record Role(
         boolean canCreateDatabase,
         @Nullable ScramVerifier verifier,
         Set<String> parentRoles,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bypassesRowSecurity) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bypassesRowSecurity,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> membershipMicros) {
     public Role {
         id = Objects.requireNonNullElse(id, name);
+        membershipMicros = Objects.requireNonNullElse(membershipMicros, Map.of());
     }
 
     /** Creates an initial role of a cluster, which can log in. */
     public Role(String name, boolean superuser, ScramVerifier verifier) {
-        this(name, name, superuser, true, superuser, verifier, Set.of(), false);
+        this(name, name, superuser, true, superuser, verifier, Set.of(), false, Map.of());
     }
 
     public Role withParentRoles(Set<String> roleNames) {
-        return new Role(id, name, superuser, canLogin, canCreateDatabase, verifier, roleNames, bypassesRowSecurity);
+        return new Role(id, name, superuser, canLogin, canCreateDatabase, verifier, roleNames, bypassesRowSecurity, Map.copyOf(Maps.filterKeys(membershipMicros, roleNames::contains)));
+    }
+
+    public Role withMembershipMicros(Map<String, Long> microsByParentName) {
+        return new Role(id, name, superuser, canLogin, canCreateDatabase, verifier, parentRoles, bypassesRowSecurity, Map.copyOf(microsByParentName));
     }
 }

@@ -10,6 +10,8 @@ public enum FormatFeature {
 
     PAGE_READS(7, "reading pages of several objects in one request"),
 
+    MEMBERSHIP_TIMES(7, "the start times of role memberships"),
+
     // Storage nodes do not read the catalog, and their shard map keeps a lower version until the upgrade is finalized.
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     SILENT_NODE_REMOVAL(5, "replacing a silent storage node that is being removed"),

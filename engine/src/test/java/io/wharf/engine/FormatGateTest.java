@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.common.ClusterFormat;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
@@ -10,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FormatGateTest {
     @Test
-    void refusesAProjectionUntilTheUpgradeIsFinalized(@TempDir Path directory) {
+    void storesNoNewFormatUntilTheUpgradeIsFinalized(@TempDir Path directory) {
         try (TestCluster cluster = new TestCluster(
                 directory,
                 WriteLimits.createDefault(),
@@ -20,6 +21,9 @@ class FormatGateTest {
                 ClusterFormat.PREVIOUS_VERSION)) {
             cluster.createDatabase("old");
             try (TestSession session = new TestSession(cluster.getEngine(0), TestCluster.ADMIN_NAME, "old", Map.of())) {
+                session.execute("CREATE ROLE readers; CREATE ROLE member; GRANT readers TO member");
+                assertThat(cluster.getCatalog().readAccessPolicy().roles().values())
+                        .allMatch(role -> role.membershipMicros().isEmpty());
                 session.execute("CREATE TABLE parcels (created_at timestamptz, weight int)");
                 String sql = "CREATE INDEX ON parcels USING projection (created_at) INCLUDE (weight)";
                 session.expectError(sql, "55000");

@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,7 +23,8 @@ class PastVersionAccessTest extends AccessTestBase {
         first.expectError("SELECT * FROM " + inPublic, "42501");
         first.expectError("CREATE TEMP TABLE copy CLONE " + inPublic, "42501");
         local.execute("ALTER TABLE hidden.accounts SET SCHEMA public; DROP SCHEMA hidden");
-        assertThat(first.query("SELECT * FROM " + inHidden)).hasSize(2);
+        first.expectError("SELECT * FROM " + inHidden, "42501");
+        assertThat(first.query("SELECT * FROM " + inPublic)).hasSize(2);
         local.execute("REVOKE SELECT ON accounts FROM PUBLIC");
         first.expectError("SELECT * FROM " + inPublic, "42501");
     }
@@ -31,7 +33,7 @@ class PastVersionAccessTest extends AccessTestBase {
     void hidesColumnDroppedBeforeGrant() {
         local.execute(
                 expandNames(
-                        "GRANT SELECT ON accounts TO :first; GRANT INSERT ON accounts TO :second; GRANT CREATE ON SCHEMA public TO PUBLIC"));
+                        "GRANT SELECT ON accounts TO :first; GRANT INSERT, SELECT (id) ON accounts TO :second; GRANT CREATE ON SCHEMA public TO PUBLIC"));
         String source = "accounts" + createAsOfClause();
         local.execute(
                 expandNames(
@@ -92,5 +94,47 @@ class PastVersionAccessTest extends AccessTestBase {
         local.execute("DROP TABLE accounts");
         assertThat(first.query("SELECT id FROM copy")).containsExactly("1");
         assertThat(local.query("SELECT tablename FROM pg_policies")).containsExactly("copy");
+    }
+
+    /** Each case has a setup, a statement that lets the first user read more, and a statement that the user runs first. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT | GRANT SELECT ON accounts TO :first | SELECT
+            GRANT SELECT (id) ON accounts TO :first | GRANT SELECT (balance) ON accounts TO :first | SELECT
+            GRANT SELECT ON accounts TO :second | GRANT :second TO :first | SELECT
+            GRANT SELECT ON accounts TO :second | GRANT :second TO :first | SET ROLE :second
+            GRANT SELECT ON accounts TO :second; CREATE ROLE :third; GRANT :third TO :first | GRANT :second TO :third | SELECT
+            :secured; CREATE POLICY p ON accounts USING (id = 1) | ALTER POLICY p ON accounts USING (true) | SELECT
+            :secured | ALTER TABLE accounts DISABLE ROW LEVEL SECURITY | SELECT
+            :secured; CREATE POLICY p ON accounts TO :second USING (true) | GRANT :second TO :first | SELECT
+            :secured; CREATE POLICY p ON accounts USING (true); CREATE POLICY r ON accounts AS RESTRICTIVE USING (id = 1) | DROP POLICY r ON accounts | SELECT
+            :secured; CREATE FUNCTION f() RETURNS bool RETURN false; CREATE POLICY p ON accounts USING (f()) | CREATE OR REPLACE FUNCTION f() RETURNS bool RETURN true | SELECT
+            """)
+    void newRightsCoverNoEarlierVersion(String setupSql, String grantSql, String sessionSql) {
+        local.execute(expandNames(setupSql.replace(
+                ":secured", "GRANT SELECT ON accounts TO PUBLIC; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY")));
+        String unmasked = "accounts" + createAsOfClause();
+        local.execute(expandNames("BEGIN; " + grantSql + "; UPDATE accounts SET balance = 0; COMMIT"));
+        String masked = "accounts" + createAsOfClause();
+        local.execute("UPDATE accounts SET balance = 1");
+        first.execute(expandNames(sessionSql));
+        assertThat(first.query("SELECT balance FROM accounts")).containsExactly("1", "1");
+        assertThat(first.query("SELECT balance FROM " + masked)).containsExactly("0", "0");
+        first.expectError("SELECT balance FROM " + unmasked, "42501");
+        first.expectError("CREATE TEMPORARY TABLE copy CLONE " + unmasked, "42501");
+        first.expectError("RESTORE TABLE " + unmasked.replace("FOR", "TO"), "42501");
+    }
+
+    @Test
+    void repeatedMembershipKeepsItsStart() {
+        local.execute(expandNames("GRANT SELECT ON accounts TO :second"));
+        String unmasked = "accounts" + createAsOfClause();
+        local.execute("UPDATE accounts SET balance = 0");
+        String masked = "accounts" + createAsOfClause();
+        local.execute(expandNames("GRANT :second TO :first"));
+        local.execute("UPDATE accounts SET balance = 1");
+        local.execute(expandNames("REVOKE :second FROM :first; GRANT :second TO :first; ALTER ROLE :first CREATEDB"));
+        assertThat(first.query("SELECT balance FROM " + masked)).containsExactly("0", "0");
+        first.expectError("SELECT balance FROM " + unmasked, "42501");
     }
 }

@@ -51,12 +51,14 @@ public final class PolicyCommitter {
     private final Catalog catalog;
     private final CommitService commitService;
     private final DatabaseSettingApplier settingApplier;
+    private final MembershipTimes membershipTimes;
     private volatile @Nullable Observation undecidedPolicy;
 
     public PolicyCommitter(Catalog catalog, CommitService commitService) {
         this.catalog = catalog;
         this.commitService = commitService;
         this.settingApplier = new DatabaseSettingApplier(catalog, commitService);
+        this.membershipTimes = new MembershipTimes(commitService);
     }
 
     /** Returns the policy in effect. A pending one is unacknowledged, so it may be omitted if its database is unreadable. */
@@ -91,7 +93,7 @@ public final class PolicyCommitter {
 
     /** See {@link PolicyStore#updatePolicy}. */
     void updatePolicy(UnaryOperator<AccessPolicy> update) {
-        var _ = updateExclusively(null, update);
+        var _ = updateExclusively(null, policy -> membershipTimes.startMemberships(membershipTimes.markNewMemberships(policy, update.apply(policy))));
     }
 
     /** Stores the result of {@code update} as a pending policy of {@code database}. After any failure, it never takes effect. */
@@ -103,7 +105,7 @@ public final class PolicyCommitter {
                         id,
                         database.getId(),
                         readDecisionId(database),
-                        update.apply(policy.withSettings(List.of())).recordChange(id)))));
+                        membershipTimes.markNewMemberships(policy, update.apply(policy.withSettings(List.of()))).recordChange(id)))));
     }
 
     /** Applies or discards {@code pending}, unless another node has. */
@@ -115,7 +117,7 @@ public final class PolicyCommitter {
                     || !Objects.equals(current.previousDecisionId(), pending.previousDecisionId())) {
                 return stored;
             }
-            return committed ? pending.applyToPolicy(stored) : stored.withPendingPolicy(null);
+            return committed ? membershipTimes.startMemberships(pending.applyToPolicy(stored)) : stored.withPendingPolicy(null);
         });
     }
 

@@ -52,7 +52,7 @@ public final class RoleEditor {
             throw new WharfException(SqlState.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
         }
         Role role = applyOptions(
-                new Role(UUID.randomUUID().toString(), name, false, false, false, null, Set.of(), false),
+                new Role(UUID.randomUUID().toString(), name, false, false, false, null, Set.of(), false, Map.of()),
                 command.options(),
                 createVerifier(command.options()));
         boolean existed = user.getPolicy().findRole(name).isPresent();
@@ -239,6 +239,6 @@ public final class RoleEditor {
                 Objects.requireNonNullElse(options.canCreateDatabase(), role.canCreateDatabase()),
                 options.changesPassword() ? newVerifier : role.verifier(),
                 role.parentRoles(),
-                Objects.requireNonNullElse(options.bypassesRowSecurity(), role.bypassesRowSecurity()));
+                Objects.requireNonNullElse(options.bypassesRowSecurity(), role.bypassesRowSecurity()), role.membershipMicros());
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.engine.access;
 
+import io.wharf.commit.DatabaseHistory;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.commit.PinnedSnapshot;
@@ -438,6 +439,10 @@ public final class SessionAccess {
     /** Makes the current snapshot count as taken without rights, because it may predate the user's memberships. */
     public void resetSnapshotPrincipal() {
         snapshotPrincipal = new Principal(AccessPolicy.EMPTY, principal.getRoleName());
+    }
+
+    DatabaseHistory getHistory() {
+        return snapshots.getDatabase().getHistory();
     }
 
     Principal getSnapshotPrincipal() {

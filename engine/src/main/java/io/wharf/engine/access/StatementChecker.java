@@ -1,5 +1,6 @@
 package io.wharf.engine.access;
 
+import io.wharf.sql.command.PastTable;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
@@ -120,6 +121,40 @@ final class StatementChecker {
                 // The grant is for the new definitions, which may expose less than those in the snapshot.
                 throw createConflict(view);
             }
+        }
+        statement.pastTables().forEach(past -> checkPastRead(past, statement));
+    }
+
+    /** Requires that the principal owns the table, or could read as much of it while {@code past} was current. */
+    private void checkPastRead(PastTable past, BoundStatement statement) {
+        TableDefinition table = past.definition();
+        if (principal.isOwner(objects.getRelation(table))) {
+            return;
+        }
+        SchemaCatalog pastCatalog = past.catalog();
+        try {
+            Principal reader = PastRights.findPrincipal(principal, past.version(), session.getHistory());
+            StatementChecker checker = new StatementChecker(
+                    reader, session, new CurrentObjects(database, pastCatalog, pastCatalog, pastCatalog));
+            checker.requireSchemaUsage(table);
+            checker.checkRead(reader, table, statement);
+            if (PastRights.mayShowMoreRows(
+                    principal,
+                    objects.getRelation(table).getAccessList(principal.getPolicy()),
+                    reader,
+                    database.getRelation(pastCatalog, table).getAccessList(reader.getPolicy()),
+                    statement.uses().policyFunctionIds().stream()
+                            .anyMatch(id -> !pastCatalog.findRelation(id).equals(catalog.findRelation(id))))) {
+                throw Principal.createDenial("other row-level security policies applied");
+            }
+        } catch (WharfException e) {
+            if (e.getSqlState() != SqlState.INSUFFICIENT_PRIVILEGE) {
+                throw e;
+            }
+            throw Principal.createDenial("permission denied for table " + table.name())
+                    .withDetail("Role \"%s\" could not read this at version %d: %s."
+                            .formatted(principal.getRoleName(), past.version(), e.getMessage()))
+                    .withHint("A grant, membership or policy does not cover earlier versions. The table's owner can clone them.");
         }
     }
 

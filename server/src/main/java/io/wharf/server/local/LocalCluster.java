@@ -120,7 +120,7 @@ public final class LocalCluster {
                                         true,
                                         ScramVerifier.createFromPassword(layout.password()),
                                         role.parentRoles(),
-                                        role.bypassesRowSecurity())))
+                                        role.bypassesRowSecurity(), role.membershipMicros())))
                                 .orElse(policy));
             } catch (IOException | RuntimeException exception) {
                 deleteIncompleteRestore();

@@ -79,7 +79,7 @@ final class PastTables {
                         .hash()
                         .asLong()
                 >>> 1;
-        PastTable pastTable = new PastTable(past.version(), table, scanId);
+        PastTable pastTable = new PastTable(past.version(), table, scanId, past.catalog());
         tables.add(pastTable);
         return pastTable;
     }
