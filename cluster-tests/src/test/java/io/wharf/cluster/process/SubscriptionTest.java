@@ -264,4 +264,17 @@ class SubscriptionTest extends SubscriptionTestBase {
         assertThatThrownBy(() -> readRows(target, "TABLE pg_wharf.subscriptions"))
                 .hasMessageContaining("permission denied");
     }
+
+    @Test
+    void databaseIsDroppedOnlyAfterItsSubscriptions() throws Exception {
+        executeOnBoth("CREATE TABLE items (id int PRIMARY KEY)");
+        createSubscription("TABLE items");
+        String dropSql = "DROP DATABASE " + databaseName;
+        assertThatThrownBy(() -> cluster.executeSql(NODE_ID, dropSql))
+                .hasMessageContaining("is being used by logical replication subscription");
+        TestCluster.executeSql(target, "DROP SUBSCRIPTION " + databaseName);
+        cluster.executeSql(NODE_ID, dropSql);
+        assertThat(readRows(source, "SELECT FROM pg_replication_slots WHERE database = current_database()"))
+                .isEmpty();
+    }
 }

@@ -259,6 +259,8 @@ final class ClusterCommands {
         String databaseId = topology.findDatabase(command.name()).orElseThrow().id();
         // The earlier statements of the query string may concern this database.
         session.transactions.commitTransaction();
+        SubscribedDatabases.requireNoSubscription(
+                commitService.getDatabase(topology.findDatabase(command.name()).orElseThrow()), session::sendNotice);
         session.commitToSharedCatalog(() -> commitService.dropDatabase(command.name()));
         session.commitToSharedCatalog(() -> session.services
                 .policies()
