@@ -11,7 +11,7 @@
 | Store each database's version with a membership | `GRANT` would have to read all databases |
 | Store a membership's time | Chosen. It needs cluster format version 7 |
 
-A membership that is granted in a transaction gets its time after the commit. With the time of the statement, `BEGIN; UPDATE ...; GRANT ...; COMMIT` would reveal the last version before the update.
+A membership that is granted in a transaction gets its time after the commit. With the time of the statement, the query string `GRANT ...; UPDATE ...` would reveal the last version before the update.
 
 **Remaining.** See [the privileges of past versions](../../../docs/history.md#privileges). A new owner reads all versions, because it may restore them.
 

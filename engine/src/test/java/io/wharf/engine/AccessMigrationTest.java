@@ -43,7 +43,7 @@ class AccessMigrationTest extends AccessTestBase {
 
     @Test
     void migratedGrantCoversNoColumnDroppedBeforeMigration() {
-        local.execute("ALTER TABLE accounts ADD note text");
+        local.execute("ALTER TABLE accounts ADD note text; GRANT SELECT ON accounts TO PUBLIC");
         String source = "accounts FOR VERSION AS OF " + local.queryValue("SELECT current_version FROM wharf_history");
         local.execute(expandNames("ALTER TABLE accounts DROP balance; GRANT SELECT ON accounts TO :first, PUBLIC"));
         Map<String, AccessList> policyLists = removeListsFromLog();

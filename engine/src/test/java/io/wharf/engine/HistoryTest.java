@@ -274,12 +274,14 @@ class HistoryTest extends EngineTestBase {
 
         local.execute("GRANT ALL ON accounts TO historian");
 
-        assertThat(historian.query("SELECT * FROM " + past)).hasSize(2);
-        historian.expectError("RESTORE TABLE " + past, "42501");
-        historian.execute("CREATE TABLE copy CLONE " + past);
+        historian.expectError("SELECT * FROM " + past, "42501");
+        String granted = "accounts FOR VERSION AS OF " + readVersion();
+        assertThat(historian.query("SELECT * FROM " + granted)).hasSize(2);
+        historian.expectError("RESTORE TABLE " + granted, "42501");
+        historian.execute("CREATE TABLE copy CLONE " + granted);
         historian.execute("RESTORE TABLE copy TO TIMESTAMP AS OF now()");
         local.execute("DROP TABLE accounts");
-        await().untilAsserted(() -> historian.expectError("SELECT * FROM " + past, "42501"));
+        await().untilAsserted(() -> historian.expectError("SELECT * FROM " + granted, "42501"));
     }
 
     @Test

@@ -114,7 +114,7 @@ class PastVersionAccessTest extends AccessTestBase {
         local.execute(expandNames(setupSql.replace(
                 ":secured", "GRANT SELECT ON accounts TO PUBLIC; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY")));
         String unmasked = "accounts" + createAsOfClause();
-        local.execute(expandNames("BEGIN; " + grantSql + "; UPDATE accounts SET balance = 0; COMMIT"));
+        local.execute(expandNames(grantSql + "; UPDATE accounts SET balance = 0"));
         String masked = "accounts" + createAsOfClause();
         local.execute("UPDATE accounts SET balance = 1");
         first.execute(expandNames(sessionSql));
