@@ -1,5 +1,6 @@
 package io.wharf.cluster.process;
 
+import java.sql.Statement;
 import static io.wharf.cluster.harness.TestCluster.executeSql;
 import static io.wharf.cluster.harness.TestCluster.queryLong;
 import static io.wharf.cluster.harness.TestCluster.queryRows;
@@ -501,5 +502,19 @@ COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_RO
                         error -> assertThat(error.getSQLState())
                                 .as(error.getMessage())
                                 .isEqualTo(expectedState));
+    }
+
+    @Test
+    void reportsSkippedRowsWithoutValues() throws SQLException {
+        executeSql(connection, """
+                CREATE TEMP TABLE emails (column1 text);
+                COPY (VALUES ('a@x'), (NULL), ('b@x')) TO 's3://wharf/files/emails.csv' (FORMAT csv, HEADER)""");
+        try (Statement statement = connection.createStatement()) {
+            assertThat(statement.executeUpdate("COPY emails FROM 's3://wharf/files/emails.csv'")).isEqualTo(2);
+            assertThat((Throwable) statement.getWarnings().getNextWarning())
+                    .hasMessageContaining("skipped 1 rows without any value, such as in s3://wharf/files/emails.csv");
+            assertThat(statement.executeUpdate("COPY emails FROM 's3://wharf/files/emails.csv' (FORMAT csv, HEADER)"))
+                    .isEqualTo(3);
+        }
     }
 }

@@ -106,6 +106,9 @@ public final class BucketReader implements Closeable {
                     converter.convertBatch(source, batch, precedingRowCount.getAsLong(), input, consumer);
                     input.finishBatch();
                 }
+                if (file instanceof CsvFile csvFile && csvFile.getEmptyRowCount() > 0) {
+                    consumer.addEmptyRows(csvFile.getEmptyRowCount());
+                }
             }
         } catch (UsageException | IOException | UncheckedIOException exception) {
             throw new WharfException(

@@ -148,6 +148,10 @@ final class CsvFile implements InputFile {
         }
     }
 
+    long getEmptyRowCount() {
+        return emptyRowCount;
+    }
+
     long getSkippedRowCount() {
         return header.precedingLines().size() + emptyRowCount;
     }

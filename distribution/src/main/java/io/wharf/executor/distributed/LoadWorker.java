@@ -91,7 +91,7 @@ record LoadWorker(BucketStore store, QueryExecutor executor, TableStorage storag
         private final LoadTask task;
         private final ChangeWriter writer;
         private final Function<RowBatch, List<RowBatch>> computeChanges;
-        private final LoadReport report = new LoadReport(new HashMap<>(), new ArrayList<>());
+        private final LoadReport report = new LoadReport(new HashMap<>(), new HashMap<>(), new ArrayList<>());
         private String url = "";
         private long rejectedBytes;
 
@@ -161,6 +161,11 @@ record LoadWorker(BucketStore store, QueryExecutor executor, TableStorage storag
             rejectedBytes += rejected.estimateSizeBytes();
             rejected.checkLimits(
                     report.rejectedRows().size(), rejectedBytes, task.bucket().rejectLimit());
+        }
+
+        @Override
+        public void addEmptyRows(long rowCount) {
+            report.emptyRowCountsByUrl().merge(url, rowCount, Long::sum);
         }
 
         private static boolean isRejectable(WharfException error) {

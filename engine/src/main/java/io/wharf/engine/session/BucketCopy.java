@@ -38,6 +38,8 @@ final class BucketCopy {
     private final Map<String, Long> rowCountsByUrl = new HashMap<>();
     private final List<RejectedRow> rejectedRows = new ArrayList<>();
     private long rejectedBytes;
+    private long emptyRowCount;
+    private @Nullable String emptyRowUrl;
 
     BucketCopy(SessionState session, StatementRun run) {
         this.session = session;
@@ -138,6 +140,11 @@ final class BucketCopy {
         }
         session.activeStatement.stopTimeout();
         session.sendNotice(summary);
+        if (emptyRowCount > 0) {
+            session.sendNotice(
+                    "skipped %d rows without any value, such as in %s; FORMAT csv loads them as rows of NULLs"
+                            .formatted(emptyRowCount, emptyRowUrl));
+        }
         return Results.createForWrite(statement, transaction.prefersWithheldResults());
     }
 
@@ -172,6 +179,10 @@ final class BucketCopy {
         report.rowCountsByUrl().forEach((url, rowCount) -> {
             rowCountsByUrl.merge(url, rowCount, Long::sum);
             run.reportProgress(run.getChangedRowCount() + rowCount);
+        });
+        report.emptyRowCountsByUrl().forEach((url, rowCount) -> {
+            emptyRowCount += rowCount;
+            emptyRowUrl = url;
         });
         for (RejectedRow row : report.rejectedRows()) {
             rejectedRows.add(row);

@@ -45,8 +45,8 @@ public interface BucketLoader {
         }
     }
 
-    /** The outcome of one task. */
-    record LoadReport(Map<String, Long> rowCountsByUrl, List<RejectedRow> rejectedRows) {}
+    /** The outcome of one task. An empty row is a CSV row without any value, which is skipped. */
+    record LoadReport(Map<String, Long> rowCountsByUrl, Map<String, Long> emptyRowCountsByUrl, List<RejectedRow> rejectedRows) {}
 
     BucketStore getStore();
 

@@ -44,6 +44,9 @@ public interface BucketStore {
         void acceptRows(RowBatch rows, BiFunction<Integer, WharfException, BadRow> describeRow);
 
         void rejectRow(BadRow row);
+
+        /** Counts CSV rows that were skipped because they have no value. */
+        void addEmptyRows(long rowCount);
     }
 
     /** Throws 42501 unless a location contains {@code url} and admits the user, of whose roles {@code actsAsRole} accepts the names. */
