@@ -1,8 +1,8 @@
 package io.wharf.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import java.util.Map;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +36,28 @@ public record Role(
     }
 
     public Role withParentRoles(Set<String> roleNames) {
-        return new Role(id, name, superuser, canLogin, canCreateDatabase, verifier, roleNames, bypassesRowSecurity, Map.copyOf(Maps.filterKeys(membershipMicros, roleNames::contains)));
+        return new Role(
+                id,
+                name,
+                superuser,
+                canLogin,
+                canCreateDatabase,
+                verifier,
+                roleNames,
+                bypassesRowSecurity,
+                Map.copyOf(Maps.filterKeys(membershipMicros, roleNames::contains)));
     }
 
     public Role withMembershipMicros(Map<String, Long> microsByParentName) {
-        return new Role(id, name, superuser, canLogin, canCreateDatabase, verifier, parentRoles, bypassesRowSecurity, Map.copyOf(microsByParentName));
+        return new Role(
+                id,
+                name,
+                superuser,
+                canLogin,
+                canCreateDatabase,
+                verifier,
+                parentRoles,
+                bypassesRowSecurity,
+                Map.copyOf(microsByParentName));
     }
 }

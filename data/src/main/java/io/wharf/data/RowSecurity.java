@@ -1,11 +1,11 @@
 package io.wharf.data;
 
-import java.util.function.LongUnaryOperator;
 import com.google.common.collect.Sets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

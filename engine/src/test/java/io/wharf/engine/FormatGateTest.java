@@ -1,6 +1,7 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.common.ClusterFormat;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;

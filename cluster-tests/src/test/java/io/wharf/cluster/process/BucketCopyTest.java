@@ -1,6 +1,5 @@
 package io.wharf.cluster.process;
 
-import java.sql.Statement;
 import static io.wharf.cluster.harness.TestCluster.executeSql;
 import static io.wharf.cluster.harness.TestCluster.queryLong;
 import static io.wharf.cluster.harness.TestCluster.queryRows;
@@ -23,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -510,7 +510,8 @@ COPY divided FROM 's3://wharf/files/large.parquet' (ON_ERROR ignore, REJECTED_RO
                 CREATE TEMP TABLE emails (column1 text);
                 COPY (VALUES ('a@x'), (NULL), ('b@x')) TO 's3://wharf/files/emails.csv' (FORMAT csv, HEADER)""");
         try (Statement statement = connection.createStatement()) {
-            assertThat(statement.executeUpdate("COPY emails FROM 's3://wharf/files/emails.csv'")).isEqualTo(2);
+            assertThat(statement.executeUpdate("COPY emails FROM 's3://wharf/files/emails.csv'"))
+                    .isEqualTo(2);
             assertThat((Throwable) statement.getWarnings().getNextWarning())
                     .hasMessageContaining("skipped 1 rows without any value, such as in s3://wharf/files/emails.csv");
             assertThat(statement.executeUpdate("COPY emails FROM 's3://wharf/files/emails.csv' (FORMAT csv, HEADER)"))

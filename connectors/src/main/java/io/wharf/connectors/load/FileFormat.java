@@ -30,7 +30,8 @@ enum FileFormat {
     /** A binary Thrift field header follows the magic number, unlike in a CSV header that begins with PAR1. */
     private static final Pattern PARQUET_SIGNATURE = Pattern.compile("PAR1[^\\p{Print}\\s]");
 
-    private static final Pattern JSON_SIGNATURE = Pattern.compile("\uFEFF?(?:\\s*+" + JSON_COMMENT + ")*+\\s*(?<array>\\[\\s*)?\\{\\s*[\"}]");
+    private static final Pattern JSON_SIGNATURE =
+            Pattern.compile("\uFEFF?(?:\\s*+" + JSON_COMMENT + ")*+\\s*(?<array>\\[\\s*)?\\{\\s*[\"}]");
 
     private static final Map<String, String> UNSUPPORTED_FORMATS = Map.of(
             "ARROW1\0", "an Arrow IPC file",

@@ -1,12 +1,11 @@
 package io.wharf.connectors.load;
 
-import java.util.regex.Pattern;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.google.common.base.Ascii;
 import io.wharf.common.UsageException;
 import io.wharf.common.WharfException;
@@ -29,6 +28,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A UTF-8 file with one JSON object on each line, whose keys name columns. Blank lines, comments and Markdown fences are skipped. */
@@ -288,7 +288,9 @@ final class JsonLinesFile implements InputFile {
                     ? ScalarConversions.quoteJson(text)
                     : dialect.convertText(text, type, timeZone);
         }
-        if (token == JsonToken.VALUE_NUMBER_FLOAT && NON_FINITE.matcher(parser.getText()).matches() && family != TypeFamily.FRACTIONAL) {
+        if (token == JsonToken.VALUE_NUMBER_FLOAT
+                && NON_FINITE.matcher(parser.getText()).matches()
+                && family != TypeFamily.FRACTIONAL) {
             return convertNonFinite(parser.getText(), type);
         }
         if (token.isScalarValue()) {

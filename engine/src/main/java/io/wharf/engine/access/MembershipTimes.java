@@ -18,7 +18,8 @@ record MembershipTimes(CommitService commitService) {
     AccessPolicy markNewMemberships(AccessPolicy stored, AccessPolicy updated) {
         AccessPolicy result = updated;
         for (Role role : updated.roles().values()) {
-            Optional<Role> previous = stored.findRole(role.name()).filter(other -> other.id().equals(role.id()));
+            Optional<Role> previous =
+                    stored.findRole(role.name()).filter(other -> other.id().equals(role.id()));
             Map<String, Long> microsByParentName = new HashMap<>();
             for (String parentName : role.parentRoles()) {
                 if (previous.isPresent() && previous.get().parentRoles().contains(parentName)) {

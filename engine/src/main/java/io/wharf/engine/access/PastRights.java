@@ -26,7 +26,8 @@ final class PastRights {
                 policy.getEffectiveRoles(user.getRoleName()), policy.getEffectiveRoles(user.getSessionUserName()))) {
             Role role = RoleEditor.getRole(policy, name);
             policy = policy.putRole(role.withParentRoles(role.parentRoles().stream()
-                    .filter(parentName -> Optional.ofNullable(role.membershipMicros().get(parentName))
+                    .filter(parentName -> Optional.ofNullable(
+                                    role.membershipMicros().get(parentName))
                             .map(startMicros -> isCurrentAfter(version, startMicros, history))
                             .orElse(true))
                     .collect(Collectors.toSet())));

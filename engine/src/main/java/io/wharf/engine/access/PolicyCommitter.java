@@ -93,7 +93,10 @@ public final class PolicyCommitter {
 
     /** See {@link PolicyStore#updatePolicy}. */
     void updatePolicy(UnaryOperator<AccessPolicy> update) {
-        var _ = updateExclusively(null, policy -> membershipTimes.startMemberships(membershipTimes.markNewMemberships(policy, update.apply(policy))));
+        var _ = updateExclusively(
+                null,
+                policy -> membershipTimes.startMemberships(
+                        membershipTimes.markNewMemberships(policy, update.apply(policy))));
     }
 
     /** Stores the result of {@code update} as a pending policy of {@code database}. After any failure, it never takes effect. */
@@ -105,7 +108,9 @@ public final class PolicyCommitter {
                         id,
                         database.getId(),
                         readDecisionId(database),
-                        membershipTimes.markNewMemberships(policy, update.apply(policy.withSettings(List.of()))).recordChange(id)))));
+                        membershipTimes
+                                .markNewMemberships(policy, update.apply(policy.withSettings(List.of())))
+                                .recordChange(id)))));
     }
 
     /** Applies or discards {@code pending}, unless another node has. */
@@ -117,7 +122,9 @@ public final class PolicyCommitter {
                     || !Objects.equals(current.previousDecisionId(), pending.previousDecisionId())) {
                 return stored;
             }
-            return committed ? membershipTimes.startMemberships(pending.applyToPolicy(stored)) : stored.withPendingPolicy(null);
+            return committed
+                    ? membershipTimes.startMemberships(pending.applyToPolicy(stored))
+                    : stored.withPendingPolicy(null);
         });
     }
 

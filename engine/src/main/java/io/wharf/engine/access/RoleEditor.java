@@ -239,6 +239,7 @@ public final class RoleEditor {
                 Objects.requireNonNullElse(options.canCreateDatabase(), role.canCreateDatabase()),
                 options.changesPassword() ? newVerifier : role.verifier(),
                 role.parentRoles(),
-                Objects.requireNonNullElse(options.bypassesRowSecurity(), role.bypassesRowSecurity()), role.membershipMicros());
+                Objects.requireNonNullElse(options.bypassesRowSecurity(), role.bypassesRowSecurity()),
+                role.membershipMicros());
     }
 }

@@ -1,8 +1,8 @@
 package io.wharf.engine.access;
 
-import io.wharf.commit.DatabaseHistory;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Role;
+import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;

@@ -1,6 +1,5 @@
 package io.wharf.engine.access;
 
-import io.wharf.sql.command.PastTable;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessKey;
@@ -17,6 +16,7 @@ import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.RelationUses;
 import io.wharf.sql.command.Command;
+import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.Collections;
@@ -154,7 +154,8 @@ final class StatementChecker {
             throw Principal.createDenial("permission denied for table " + table.name())
                     .withDetail("Role \"%s\" could not read this at version %d: %s."
                             .formatted(principal.getRoleName(), past.version(), e.getMessage()))
-                    .withHint("A grant, membership or policy does not cover earlier versions. The table's owner can clone them.");
+                    .withHint(
+                            "A grant, membership or policy does not cover earlier versions. The table's owner can clone them.");
         }
     }
 

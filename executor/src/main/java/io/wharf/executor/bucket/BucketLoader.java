@@ -46,7 +46,8 @@ public interface BucketLoader {
     }
 
     /** The outcome of one task. An empty row is a CSV row without any value, which is skipped. */
-    record LoadReport(Map<String, Long> rowCountsByUrl, Map<String, Long> emptyRowCountsByUrl, List<RejectedRow> rejectedRows) {}
+    record LoadReport(
+            Map<String, Long> rowCountsByUrl, Map<String, Long> emptyRowCountsByUrl, List<RejectedRow> rejectedRows) {}
 
     BucketStore getStore();
 

@@ -120,7 +120,8 @@ public final class LocalCluster {
                                         true,
                                         ScramVerifier.createFromPassword(layout.password()),
                                         role.parentRoles(),
-                                        role.bypassesRowSecurity(), role.membershipMicros())))
+                                        role.bypassesRowSecurity(),
+                                        role.membershipMicros())))
                                 .orElse(policy));
             } catch (IOException | RuntimeException exception) {
                 deleteIncompleteRestore();

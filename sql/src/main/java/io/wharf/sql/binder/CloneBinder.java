@@ -57,7 +57,8 @@ final class CloneBinder {
         TableDefinition target = copyDefinition(source, creator.defineEmptyTable(clone.relation()));
         Map<Long, SequenceDefinition> sequencesByPastId = Map.of();
         long targetId = target.id();
-        RowSecurity rowSecurity = catalog.getRowSecurity(source.id()).mapRelationIds(id -> id == source.id() ? targetId : id);
+        RowSecurity rowSecurity =
+                catalog.getRowSecurity(source.id()).mapRelationIds(id -> id == source.id() ? targetId : id);
         if (pastTable != null) {
             PastReferences references = new PastReferences(context, pastTable, target, notices);
             sequencesByPastId = references.copyRestartedSequences();
@@ -72,10 +73,7 @@ final class CloneBinder {
             sequencesByPastId.values().forEach(sequence -> changes.add(new SchemaChange.CreateRelation(sequence)));
         }
         return new Command.CloneTable(
-                new Command.ChangeSchema(create.commandTag(), changes, notices),
-                source.id(),
-                target.id(),
-                rowSecurity);
+                new Command.ChangeSchema(create.commandTag(), changes, notices), source.id(), target.id(), rowSecurity);
     }
 
     Command bindRestore(SchemaSyntax.RestoreTable restore) {

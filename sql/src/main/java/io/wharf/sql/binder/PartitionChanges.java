@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.sql.system.RelationIndex;
-import io.wharf.data.SequenceDefinition;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -13,6 +11,7 @@ import io.wharf.data.IndexDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
+import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableVariant;
 import io.wharf.data.ViewDefinition;
@@ -23,6 +22,7 @@ import io.wharf.sql.parser.SequenceReferences;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.system.RelationIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -160,7 +160,7 @@ final class PartitionChanges {
 
     /**
      * Returns whether the default of {@code column}, which a partition has, uses a sequence that stands for the same column of {@code parent}.
-     * A dump sets the default that uses a table's own sequence after it has attached the partitions.
+     * If the table or a partition owns the sequence, a dump sets the table's default last. Until then, NOT NULL prevents a missing value.
      */
     private static boolean hasSerialDefault(SchemaCatalog catalog, ColumnDefinition column, TableDefinition parent) {
         List<Long> sequenceIds = SequenceReferences.listIds(column);
@@ -175,7 +175,8 @@ final class PartitionChanges {
                         .findSequence(sequenceIds.getFirst())
                         .filter(sequence -> parent.findIdentity(parentColumn).isPresent()
                                 ? owner.equals(sequence.owningColumn())
-                                : sequence.isOwnedByTable(parent.id()))
+                                : sequence.isOwnedByTable(parent.id())
+                                        || (sequence.owningColumn() != null && parentColumn.notNull()))
                         .isPresent();
     }
 
