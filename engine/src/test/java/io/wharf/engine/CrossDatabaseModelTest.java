@@ -19,9 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CrossDatabaseModelTest extends CrossDatabaseTestBase {
     private static final int ORDER_COUNT = 150_000;
     private static final int ACCOUNT_COUNT = 200;
-    private static final String TOTAL_SQL = "SELECT account_id, sum(amount) FROM %s GROUP BY 1 ORDER BY 1";
-    private static final String JOIN_SQL =
-            "SELECT a.balance, sum(o.amount) FROM %s o JOIN %s a ON a.id = o.account_id GROUP BY 1 ORDER BY 1";
 
     private record Order(long accountId, long amount) {}
 
@@ -43,7 +40,9 @@ class CrossDatabaseModelTest extends CrossDatabaseTestBase {
         }
 
         static List<String> formatRows(Map<Long, Long> sums) {
-            return sums.entrySet().stream().map(entry -> entry.getKey() + "|" + entry.getValue()).toList();
+            return sums.entrySet().stream()
+                    .map(entry -> entry.getKey() + "|" + entry.getValue())
+                    .toList();
         }
     }
 
@@ -52,7 +51,8 @@ class CrossDatabaseModelTest extends CrossDatabaseTestBase {
     @BeforeEach
     void loadRows() {
         model = new Model(new HashMap<>(), new HashMap<>());
-        local.execute("TRUNCATE accounts; INSERT INTO accounts SELECT n, n %% 5 FROM generate_series(0, %d) n".formatted(ACCOUNT_COUNT - 1));
+        local.execute("TRUNCATE accounts; INSERT INTO accounts SELECT n, n %% 5 FROM generate_series(0, %d) n"
+                .formatted(ACCOUNT_COUNT - 1));
         for (long id = 0; id < ACCOUNT_COUNT; id++) {
             model.balances.put(id, id % 5);
         }
@@ -62,8 +62,9 @@ class CrossDatabaseModelTest extends CrossDatabaseTestBase {
 
     /** The ids have gaps, and a few accounts have most of the orders. */
     private void insertOrders(long firstNumber, int rowCount) {
-        sales.execute("INSERT INTO orders SELECT 3 * n, n %% (1 + n %% %d), n %% 97 FROM generate_series(%d::bigint, %d) n"
-                .formatted(ACCOUNT_COUNT, firstNumber, firstNumber + rowCount - 1));
+        sales.execute(
+                "INSERT INTO orders SELECT 3 * n, n %% (1 + n %% %d), n %% 97 FROM generate_series(%d::bigint, %d) n"
+                        .formatted(ACCOUNT_COUNT, firstNumber, firstNumber + rowCount - 1));
         for (long number = firstNumber; number < firstNumber + rowCount; number++) {
             model.orders.put(3 * number, new Order(number % (1 + number % ACCOUNT_COUNT), number % 97));
         }
@@ -116,8 +117,10 @@ class CrossDatabaseModelTest extends CrossDatabaseTestBase {
                 model.orders.keySet().removeIf(id -> id % 1009 == remainder);
             }
             case 2, 3 -> {
-                sales.execute("UPDATE orders SET account_id = %d, amount = amount + 1 WHERE id %% 1009 = %d".formatted(accountId, remainder));
-                model.orders.replaceAll((id, order) -> id % 1009 == remainder ? new Order(accountId, order.amount + 1) : order);
+                sales.execute("UPDATE orders SET account_id = %d, amount = amount + 1 WHERE id %% 1009 = %d"
+                        .formatted(accountId, remainder));
+                model.orders.replaceAll(
+                        (id, order) -> id % 1009 == remainder ? new Order(accountId, order.amount + 1) : order);
             }
             case 4 -> {
                 local.execute("UPDATE accounts SET balance = %d WHERE id = %d".formatted(remainder % 7, accountId));
@@ -127,14 +130,22 @@ class CrossDatabaseModelTest extends CrossDatabaseTestBase {
         }
     }
 
-    private static void checkReads(TestSession reader, String ordersName, String accountsName, Model expected, Random random) {
-        assertThat(reader.query(TOTAL_SQL.formatted(ordersName))).isEqualTo(expected.sumByAccount());
-        assertThat(reader.query(JOIN_SQL.formatted(ordersName, accountsName))).isEqualTo(expected.sumByBalance());
+    private static void checkReads(
+            TestSession reader, String ordersName, String accountsName, Model expected, Random random) {
+        assertThat(reader.query("SELECT account_id, sum(amount) FROM %s GROUP BY 1 ORDER BY 1".formatted(ordersName)))
+                .isEqualTo(expected.sumByAccount());
+        assertThat(reader.query(
+                        "SELECT a.balance, sum(o.amount) FROM %s o JOIN %s a ON a.id = o.account_id GROUP BY 1 ORDER BY 1"
+                                .formatted(ordersName, accountsName)))
+                .isEqualTo(expected.sumByBalance());
         long id = 3L * random.nextInt(ORDER_COUNT);
         Order order = expected.orders.get(id);
         assertThat(reader.query("SELECT amount, balance FROM %s o JOIN %s a ON a.id = account_id WHERE o.id = %d"
                         .formatted(ordersName, accountsName, id)))
-                .isEqualTo(order == null ? List.of() : List.of(order.amount + "|" + expected.balances.get(order.accountId)));
+                .isEqualTo(
+                        order == null
+                                ? List.of()
+                                : List.of(order.amount + "|" + expected.balances.get(order.accountId)));
     }
 
     @Test
@@ -166,8 +177,9 @@ class CrossDatabaseModelTest extends CrossDatabaseTestBase {
     private void writeOrdersAndTotal() {
         Random random = new Random(3);
         for (int step = 1; step <= 150; step++) {
-            sales.execute("BEGIN; UPDATE orders SET amount = amount + %1$d WHERE id = %2$d; UPDATE total SET amount = amount + %1$d; COMMIT"
-                    .formatted(random.nextInt(100), 3 * random.nextInt(ORDER_COUNT)));
+            sales.execute(
+                    "BEGIN; UPDATE orders SET amount = amount + %1$d WHERE id = %2$d; UPDATE total SET amount = amount + %1$d; COMMIT"
+                            .formatted(random.nextInt(100), 3 * random.nextInt(ORDER_COUNT)));
             if (step % 50 == 0) {
                 cluster.compactTables("sales");
             }

@@ -1,19 +1,14 @@
 package io.wharf.cluster.process;
 
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
-import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.Set;
-import io.wharf.store.ObjectStore;
-import io.wharf.server.node.StoreConnection;
-import io.wharf.server.local.ClusterDirectory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Sets;
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.server.local.ClusterDirectory;
+import io.wharf.server.node.StoreConnection;
+import io.wharf.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,10 +16,15 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sessions of the group science on the database wharf read the database sales, which the group ingest owns. */
@@ -53,7 +53,8 @@ class CrossDatabaseReadTest {
                 "science");
         cluster.executeSql(OWNER, "CREATE DATABASE sales");
         cluster.executeSql(OWNER, "ALTER DATABASE wharf SET owner_group = science");
-        cluster.executeSql(READER, "CREATE TABLE regions AS SELECT n AS id, 'region ' || n AS name FROM generate_series(0, 3) n");
+        cluster.executeSql(
+                READER, "CREATE TABLE regions AS SELECT n AS id, 'region ' || n AS name FROM generate_series(0, 3) n");
         executeInSales("""
                 CREATE TYPE size AS ENUM ('small', 'large');
                 CREATE TABLE items AS SELECT 'large'::size UNION ALL SELECT 'small';
@@ -77,7 +78,8 @@ class CrossDatabaseReadTest {
         try (Connection connection = cluster.openConnection(READER);
                 PreparedStatement lookup = connection.prepareStatement(
                         "SELECT name FROM sales.public.orders o JOIN regions r ON r.id = o.region_id WHERE o.id = ?");
-                PreparedStatement sizes = connection.prepareStatement("SELECT size FROM sales.public.items ORDER BY 1")) {
+                PreparedStatement sizes =
+                        connection.prepareStatement("SELECT size FROM sales.public.items ORDER BY 1")) {
             // The driver names the statement after five executions.
             for (long id = 1; id < 10; id++) {
                 lookup.setLong(1, id);
@@ -95,7 +97,8 @@ class CrossDatabaseReadTest {
                 assertThat(rows.next()).isTrue();
             }
         }
-        assertThat(cluster.runPsql(READER, "\\copy sales.public.items to stdout\n")).contains("large", "small");
+        assertThat(cluster.runPsql(READER, "COPY sales.public.items TO STDOUT;\n"))
+                .contains("large", "small");
     }
 
     @Test
@@ -104,8 +107,10 @@ class CrossDatabaseReadTest {
         await().atMost(TIMEOUT).until(() -> {
             double partCount = cluster.readMetric(WORKER, PARTS_METRIC);
             // The local executor has no bit_or.
-            assertThat(cluster.queryLong(
-                            READER, "SELECT count(*) + bit_or(r.id) FROM sales.public.orders o JOIN regions r ON r.id = region_id"))
+            assertThat(
+                            cluster.queryLong(
+                                    READER,
+                                    "SELECT count(*) + bit_or(r.id) FROM sales.public.orders o JOIN regions r ON r.id = region_id"))
                     .isEqualTo(ROW_COUNT + 3);
             return cluster.readMetric(WORKER, PARTS_METRIC) > partCount;
         });
@@ -114,7 +119,8 @@ class CrossDatabaseReadTest {
         cluster.executeSql(READER, """
                 MERGE INTO copied c USING sales.public.orders o ON c.id = o.id
                 WHEN MATCHED THEN UPDATE SET region_id = -1 WHEN NOT MATCHED AND o.id % 10 = 1 THEN INSERT VALUES (o.id, 3)""");
-        assertThat(cluster.queryLong(READER, "SELECT sum(region_id) FROM copied")).isEqualTo(ROW_COUNT / 10 * 2);
+        assertThat(cluster.queryLong(READER, "SELECT sum(region_id) FROM copied"))
+                .isEqualTo(ROW_COUNT / 10 * 2);
         assertThat(cluster.readMetric(OWNER, PARTS_METRIC)).isEqualTo(ownerPartCount);
     }
 
@@ -129,7 +135,10 @@ class CrossDatabaseReadTest {
             connection.setAutoCommit(false);
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             // It fixes the snapshot, and reads no file of the table.
-            assertThat(TestCluster.queryLong(connection, "SELECT count(*) FROM sales.public.items")).isEqualTo(2);
+            assertThat(TestCluster.queryLong(connection, "SELECT count(*) FROM sales.public.items"))
+                    .isEqualTo(2);
+            // A pin also keeps the files that are written from its own version.
+            executeInSales("UPDATE items SET size = size");
             Set<String> unpinnedKeys = createTable(storage, "unpinned");
             executeInSales("DROP TABLE pinned, unpinned");
             awaitCollection(storage, unpinnedKeys);
@@ -185,7 +194,9 @@ class CrossDatabaseReadTest {
             }
             TestCluster.executeSql(connection, "DROP DATABASE archive");
             assertThatThrownBy(() -> TestCluster.queryLong(connection, "TABLE archive.public.notes"))
-                    .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("3D000"));
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            error -> assertThat(error.getSQLState()).isEqualTo("3D000"));
             assertThat(TestCluster.queryLong(connection, "TABLE notes")).isEqualTo(7);
         }
     }
