@@ -60,6 +60,16 @@ public record AccessPolicy(
         return new AccessPolicy(newRoles, accessLists, null, unappliedSettings, recentChangeIds, sessionDefaults);
     }
 
+    /** Removes the access lists and parameter defaults of a database. */
+    public AccessPolicy removeDatabase(String databaseId) {
+        return removeAccessLists(key -> key.startsWith(createDatabaseKey(databaseId)))
+                .removeDefaults(entry -> databaseId.equals(entry.scope().databaseId()));
+    }
+
+    public static String createDatabaseKey(String databaseId) {
+        return "database/" + databaseId;
+    }
+
     public AccessPolicy withSettings(List<DatabaseSetting> settings) {
         return new AccessPolicy(roles, accessLists, pendingPolicy, settings, recentChangeIds, sessionDefaults);
     }

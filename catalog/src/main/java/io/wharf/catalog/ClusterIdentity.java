@@ -1,19 +1,26 @@
 package io.wharf.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the cluster that a storage holds. Creating and restoring a cluster each draw a new {@code id}.
  *
  * <p>A restored cluster has the database ids and object keys of its original, so it keeps its objects under a prefix of its own. No
  * request of the original or of an abandoned restore can change them, however late it arrives.
+ *
+ * @param restoreSource identifies what is being restored. It is present only until the restore is finished
  */
-public record ClusterIdentity(String id, State state) {
+public record ClusterIdentity(
+        String id,
+        State state,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String restoreSource) {
     public static final String KEY = "catalog/cluster";
 
     /** The prefix of the manifests in a location of backups. */
@@ -50,18 +57,21 @@ public record ClusterIdentity(String id, State state) {
             }
         }
         if (findIdentity(storage).isEmpty()) {
-            var _ = storage.putObjectIfAbsent(KEY, JsonObjects.encodeValue(drawIdentity(State.CREATED)));
+            var _ = storage.putObjectIfAbsent(KEY, JsonObjects.encodeValue(drawIdentity(State.CREATED, null)));
         }
     }
 
-    /** Claims {@code storage} for a restore. An incomplete restore loses its claim and its objects. */
-    public static ClusterIdentity beginRestore(ObjectStore storage) {
+    /** Claims {@code storage} for a restore. An incomplete one shares its claim if it has the same {@code source}, and otherwise loses it and its objects. */
+    public static ClusterIdentity beginRestore(ObjectStore storage, String source) {
         if (storage.getObject(Catalog.TOPOLOGY_KEY).isPresent()) {
             throw createOccupiedError();
         }
         checkNoBackups(storage);
         Optional<ClusterIdentity> previous = findIdentity(storage);
-        ClusterIdentity claim = drawIdentity(State.RESTORING);
+        if (previous.isPresent() && source.equals(previous.get().restoreSource)) {
+            return previous.get();
+        }
+        ClusterIdentity claim = drawIdentity(State.RESTORING, source);
         updateIdentity(storage, current -> {
             if (current.state != State.RESTORING) {
                 throw createOccupiedError();
@@ -73,15 +83,26 @@ public record ClusterIdentity(String id, State state) {
         return claim;
     }
 
+    /** Throws 55000 if this claim is lost, or another process has finished its restore. */
+    public void checkClaim(ObjectStore storage) {
+        if (!findIdentity(storage).equals(Optional.of(this))) {
+            throw createLostClaimError();
+        }
+    }
+
+    private static WharfException createLostClaimError() {
+        return new WharfException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the storage was emptied, or claimed by another restore, during this one");
+    }
+
     /** Lets compute nodes open the cluster of this claim, or throws if the claim is lost. */
     public void finishRestore(ObjectStore storage) {
         updateIdentity(storage, current -> {
             if (!current.id.equals(id)) {
-                throw new WharfException(
-                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "the storage was emptied, or claimed by another restore, during this one");
+                throw createLostClaimError();
             }
-            return new ClusterIdentity(id, State.RESTORED);
+            return new ClusterIdentity(id, State.RESTORED, null);
         });
     }
 
@@ -90,13 +111,13 @@ public record ClusterIdentity(String id, State state) {
         return state == State.CREATED ? "" : RESTORED_PREFIX + id + "/";
     }
 
-    private static ClusterIdentity drawIdentity(State state) {
-        return new ClusterIdentity(UUID.randomUUID().toString(), state);
+    private static ClusterIdentity drawIdentity(State state, @Nullable String restoreSource) {
+        return new ClusterIdentity(UUID.randomUUID().toString(), state, restoreSource);
     }
 
     private static void updateIdentity(ObjectStore storage, UnaryOperator<ClusterIdentity> update) {
         var _ = new JsonObjects(storage)
-                .updateValue(KEY, ClusterIdentity.class, new ClusterIdentity("", State.RESTORING), update);
+                .updateValue(KEY, ClusterIdentity.class, new ClusterIdentity("", State.RESTORING, null), update);
     }
 
     /** A location at the prefix {@code backups} inside the storage shares no key with the cluster, and is accepted. */

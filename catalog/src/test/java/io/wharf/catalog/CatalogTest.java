@@ -245,11 +245,8 @@ class CatalogTest {
     }
 
     @Test
-    void storesAZoneOnlyFromFormatVersion3() {
+    void storesTheZoneOfANode() {
         NodeAddress address = new NodeAddress("etl-0", "etl", "127.0.0.1", 1, 2, "east");
-        assertThat(JsonObjects.encodeValue(Topology.EMPTY.withFormatVersion(2).registerNode(address))
-                        .toStringUtf8())
-                .doesNotContain("zone");
         catalog.updateTopology(topology -> topology.registerNode(address));
         assertThat(new Catalog(store).readTopology().getUpNodes().getFirst().address())
                 .isEqualTo(address);

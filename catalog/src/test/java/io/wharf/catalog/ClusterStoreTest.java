@@ -30,7 +30,7 @@ class ClusterStoreTest {
                 new ClusterStore(storage, ClusterIdentity.findIdentity(storage).orElseThrow(), ticker);
         assertThat(original.getObject("file")).isEmpty();
         storage.deleteObject(ClusterIdentity.KEY);
-        ClusterStore restored = new ClusterStore(storage, ClusterIdentity.beginRestore(storage), ticker);
+        ClusterStore restored = new ClusterStore(storage, ClusterIdentity.beginRestore(storage, "source"), ticker);
         assertThat(restored.putObjectIfAbsent("file", CONTENT)).isPresent();
 
         original.deleteObject("file");
@@ -47,7 +47,7 @@ class ClusterStoreTest {
 
     @Test
     void aRestoredClusterWithoutItsIdentityIsNotTakenForEmptyStorage() {
-        ClusterIdentity identity = ClusterIdentity.beginRestore(storage);
+        ClusterIdentity identity = ClusterIdentity.beginRestore(storage, "source");
         assertThat(new ClusterStore(storage, identity, ticker).putObjectIfAbsent("file", CONTENT))
                 .isPresent();
         identity.finishRestore(storage);
@@ -58,16 +58,17 @@ class ClusterStoreTest {
 
     @Test
     void anIncompleteRestoreCannotBeOpenedAndIsReplacedByTheNextOne() {
-        ClusterIdentity first = ClusterIdentity.beginRestore(storage);
+        ClusterIdentity first = ClusterIdentity.beginRestore(storage, "source");
         assertThat(new ClusterStore(storage, first, ticker).putObjectIfAbsent("file", CONTENT))
                 .isPresent();
         assertThatThrownBy(() -> ClusterStore.openOrCreate(storage)).hasMessageContaining("incomplete restore");
 
-        ClusterIdentity second = ClusterIdentity.beginRestore(storage);
+        ClusterIdentity second = ClusterIdentity.beginRestore(storage, "other");
         second.finishRestore(storage);
 
         assertThatThrownBy(() -> first.finishRestore(storage)).hasMessageContaining("another restore");
-        assertThatThrownBy(() -> ClusterIdentity.beginRestore(storage)).hasMessageContaining("already holds a cluster");
+        assertThatThrownBy(() -> ClusterIdentity.beginRestore(storage, "source"))
+                .hasMessageContaining("already holds a cluster");
         assertThat(ClusterStore.openOrCreate(storage).getKeyPrefix()).contains(second.id());
         assertThat(storage.listAllObjects(""))
                 .extracting(ObjectStore.ObjectSummary::key)

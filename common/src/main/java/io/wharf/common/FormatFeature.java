@@ -8,6 +8,8 @@ public enum FormatFeature {
 
     ROW_SLOTS(7, "row slots and paged key indexes"),
 
+    BACKUP_OBJECT_LISTS(7, "listing the objects of a backup outside its manifest"),
+
     PAGE_READS(7, "reading pages of several objects in one request"),
 
     MEMBERSHIP_TIMES(7, "the start times of role memberships"),

@@ -3,14 +3,18 @@ package io.wharf.cluster.inprocess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
+import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterStore;
+import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
@@ -22,6 +26,7 @@ import io.wharf.common.ClusterFormat;
 import io.wharf.data.AccessList;
 import io.wharf.data.Generator;
 import io.wharf.data.SequenceDefinition;
+import io.wharf.maintenance.backup.BackupLocation;
 import io.wharf.maintenance.backup.BackupManifest;
 import io.wharf.maintenance.backup.BackupRestorer;
 import io.wharf.maintenance.backup.BackupWriter;
@@ -30,6 +35,7 @@ import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.write.Workspace;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,6 +47,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -49,6 +56,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -95,6 +104,110 @@ class BackupTest extends InProcessCluster {
         StorageVerifier.Report report = new StorageVerifier(restored, createTableStorage(restored)).verifyCluster();
         assertThat(report.problems()).isEmpty();
         assertThat(report.objectCount()).isPositive();
+    }
+
+    @Test
+    void readsOnlyASampleOfTheFilesThatTheLocationHas() throws IOException {
+        addDataFiles();
+        String truncatedKey = listDataKeys(writeBackup(source)).getFirst();
+        bucket.putObject(truncatedKey, ByteString.copyFromUtf8("truncated"));
+        List<String> readKeys = new CopyOnWriteArrayList<>();
+
+        var _ = new BackupWriter(
+                        source,
+                        createTableStorage(source),
+                        observeLocation(readKeys::add),
+                        new BackupWriter.Options(1, 1000))
+                .writeBackup();
+        assertThat(readKeys).filteredOn(key -> key.contains("/data/")).hasSize(1);
+        assertThat(bucket.getObject(truncatedKey).orElseThrow().content())
+                .isEqualTo(store.getObject(truncatedKey).orElseThrow().content());
+    }
+
+    @Test
+    void continuesAnInterruptedRestoreOfABackupWithObjectLists() throws IOException {
+        addDataFiles();
+        List<String> dataKeys = listDataKeys(
+                new BackupWriter(source, createTableStorage(source), location, new BackupWriter.Options(0, 2))
+                        .writeBackup());
+        assertThat(new BackupRestorer(location, null).getManifest().listObjects())
+                .isEmpty();
+        InMemoryObjectStore target = new InMemoryObjectStore();
+        BackupLocation failing = observeLocation(key -> {
+            if (key.equals(dataKeys.get(4))) {
+                throw new StoreUnavailableException("injected", null);
+            }
+        });
+        assertThatThrownBy(() -> new BackupRestorer(failing, null).restoreBackup(target))
+                .hasMessage("injected");
+
+        List<String> readKeys = new CopyOnWriteArrayList<>();
+        new BackupRestorer(observeLocation(readKeys::add), null).restoreBackup(target);
+        assertThat(readKeys).contains(dataKeys.get(4)).doesNotContainAnyElementsOf(dataKeys.subList(0, 4));
+        ObjectStore restored = ClusterStore.openExisting(target);
+        StorageVerifier.Report report = new StorageVerifier(restored, createTableStorage(restored)).verifyCluster();
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.objectCount()).isGreaterThan(dataKeys.size());
+    }
+
+    @Test
+    void overtakenRestoreChangesNothingInTheNewCluster() throws IOException {
+        writeBackup(source);
+        InMemoryObjectStore target = new InMemoryObjectStore();
+        BackupRestorer second = new BackupRestorer(location, null);
+        Supplier<Catalog> finishOtherRestore = Suppliers.memoize(() -> {
+            second.restoreBackup(target);
+            Catalog catalog = new Catalog(ClusterStore.openExisting(target));
+            catalog.updateAccessPolicy(policy -> policy.recordChange("later"));
+            return catalog;
+        });
+        BackupRestorer first = new BackupRestorer(location, null);
+
+        first.restoreBackup(target, UnaryOperator.identity(), policy -> {
+            var _ = finishOtherRestore.get();
+            return policy.recordChange("late");
+        });
+        assertThat(finishOtherRestore.get().readAccessPolicy())
+                .isEqualTo(second.getManifest().policy().recordChange("later"));
+    }
+
+    @Test
+    void restoresOneDatabase() throws IOException {
+        var _ = owner.createCounters("other");
+        writeBackup(source);
+        assertThatThrownBy(() -> new BackupRestorer(location, null, Set.of("absent")))
+                .hasMessageContainingAll("no database \"absent\"", "other");
+
+        InMemoryObjectStore target = new InMemoryObjectStore();
+        new BackupRestorer(location, null, Set.of("other")).restoreBackup(target);
+        assertThat(new Catalog(ClusterStore.openExisting(target)).readTopology().getLiveDatabases())
+                .extracting(DatabaseRecord::name)
+                .containsExactly("other");
+        assertThat(target.listAllObjects("")).noneMatch(object -> object.key().contains("/data/"));
+    }
+
+    private void addDataFiles() {
+        for (int index = 0; index < 3; index++) {
+            CounterTable table = owner.createCounters("other" + index);
+            table.putCounter(index, index);
+            table.compactTable();
+        }
+    }
+
+    private static List<String> listDataKeys(BackupManifest manifest) {
+        return manifest.listObjects().stream()
+                .map(BackupManifest.Copy::key)
+                .filter(key -> key.contains("/data/"))
+                .toList();
+    }
+
+    private BackupLocation observeLocation(Consumer<String> readListener) {
+        return Reflection.newProxy(BackupLocation.class, (_, method, arguments) -> {
+            if (method.getName().equals("getFile")) {
+                readListener.accept((String) arguments[0]);
+            }
+            return method.invoke(location, arguments);
+        });
     }
 
     @Test

@@ -21,7 +21,7 @@ public record LogRoot(
         long trimmedVersion,
         boolean dropped,
         @Nullable HistoryRetention history) {
-    static final LogRoot INITIAL = new LogRoot(0, "", 0, 0, false, null);
+    public static final LogRoot INITIAL = new LogRoot(0, "", 0, 0, false, null);
 
     LogRoot withCheckpoint(long version, String key) {
         return new LogRoot(version, key, floorVersion, trimmedVersion, dropped, history);

@@ -80,7 +80,7 @@ public record Securable(
     }
 
     public static Securable createForDatabase(String databaseId, String name) {
-        return new Securable(Kind.DATABASE, name, "database/" + databaseId, null, null, null);
+        return new Securable(Kind.DATABASE, name, AccessPolicy.createDatabaseKey(databaseId), null, null, null);
     }
 
     public static Securable createForGroup(String name) {

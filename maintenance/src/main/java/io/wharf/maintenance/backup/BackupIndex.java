@@ -59,6 +59,15 @@ record BackupIndex(BackupLocation location) {
                         key, ByteString.copyFrom(Files.readAllBytes(fetchFile(key, file))), BackupManifest.class));
     }
 
+    List<BackupManifest.Copy> readObjectList(BackupManifest.Copy list) {
+        return Transfers.runTransfer(list.backupKey(), (key, file) -> {
+            Transfers.verifyFile(fetchFile(key, file), list);
+            return JsonObjects.decodeValue(
+                            key, ByteString.copyFrom(Files.readAllBytes(file)), BackupManifest.ObjectList.class)
+                    .objects();
+        });
+    }
+
     /** {@code formatVersion} is that of the cluster. A backup has no topology, which otherwise keeps earlier releases from its objects. */
     void writeManifest(BackupManifest manifest, int formatVersion) {
         writeContent(

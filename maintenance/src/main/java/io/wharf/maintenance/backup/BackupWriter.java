@@ -1,11 +1,13 @@
 package io.wharf.maintenance.backup;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.ClusterIdentity;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.catalog.JsonObjects;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CounterSnapshot;
@@ -16,7 +18,8 @@ import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
-import io.wharf.common.SqlState;
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
 import io.wharf.maintenance.backup.BackupManifest.Copy;
@@ -24,7 +27,6 @@ import io.wharf.maintenance.collection.BackupPins;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
-import io.wharf.table.proto.ObjectReference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +43,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +55,23 @@ public final class BackupWriter {
     private static final int MAX_PASS_COUNT = 3;
     private static final int MAX_ATTEMPT_COUNT = 20;
 
+    /**
+     * The limits of one backup.
+     *
+     * @param sampleBytes how much of the location's files is read again to find damaged ones
+     * @param maxListObjectCount the most objects in the manifest, and in each of its lists
+     */
+    public record Options(long sampleBytes, int maxListObjectCount) {
+        public static final Options DEFAULT = new Options(1L << 30, 20_000);
+    }
+
     private record Snapshot(LogHead head, CounterSnapshot counters) {}
 
     private final ObjectStore store;
     private final TableStorage tableStorage;
     private final BackupLocation location;
-    private final Set<String> verifiedKeys = ConcurrentHashMap.newKeySet();
+    private final SharedCopies sharedCopies;
+    private final int maxListObjectCount;
     private final AtomicLong copiedBytes = new AtomicLong();
 
     /** The decision ids in the copied snapshots. */
@@ -72,12 +84,18 @@ public final class BackupWriter {
     private final String privatePrefix = "logs/" + UUID.randomUUID() + "/";
 
     public BackupWriter(ObjectStore store, TableStorage tableStorage, BackupLocation location) {
+        this(store, tableStorage, location, Options.DEFAULT);
+    }
+
+    public BackupWriter(ObjectStore store, TableStorage tableStorage, BackupLocation location, Options options) {
+        this.sharedCopies = new SharedCopies(store, location, options.sampleBytes);
+        this.maxListObjectCount = options.maxListObjectCount;
         this.store = store;
         this.tableStorage = tableStorage;
         this.location = location;
     }
 
-    /** Copies the roles, and one snapshot of each database that has every commit from before this call. */
+    /** Copies the roles, and one snapshot of each database that has every commit from before this call. The result lists all objects itself. */
     public BackupManifest writeBackup() throws IOException {
         Catalog catalog = new Catalog(store);
         Optional<ClusterIdentity> identity = ClusterIdentity.findIdentity(store);
@@ -123,8 +141,32 @@ public final class BackupWriter {
                 identity.map(ClusterIdentity::id).orElse(null));
         index.checkCluster(identity, topology);
         // The version never decreases, so it covers the features of all snapshots.
-        index.writeManifest(manifest, catalog.readTopology().formatVersion());
+        ClusterFormat format = new ClusterFormat(catalog.readTopology().formatVersion());
+        boolean needsLists = databases.stream()
+                        .mapToLong(database -> database.objects().size())
+                        .sum()
+                > maxListObjectCount;
+        index.writeManifest(
+                needsLists && format.allowsFeature(FormatFeature.BACKUP_OBJECT_LISTS)
+                        ? new BackupManifest(
+                                name,
+                                manifest.policy(),
+                                databases.stream().map(this::storeObjectLists).toList(),
+                                manifest.clusterId())
+                        : manifest,
+                format.getVersion());
         return manifest;
+    }
+
+    private BackupManifest.Database storeObjectLists(BackupManifest.Database database) {
+        return database.withObjects(
+                List.of(),
+                Transfers.runTransfers(
+                        Lists.partition(database.objects(), maxListObjectCount),
+                        (objects, file) -> storePrivateObject(
+                                "objects/" + UUID.randomUUID() + ".json",
+                                JsonObjects.encodeValue(new BackupManifest.ObjectList(objects)),
+                                file)));
     }
 
     /** Replaces {@code databases} with their versions of one moment, and returns the policy of that moment. */
@@ -194,7 +236,8 @@ public final class BackupWriter {
                 copy.version(),
                 copy.epoch(),
                 copy.root().withRetention(getRetention(target.root())),
-                copy.objects()));
+                copy.objects(),
+                copy.objectLists()));
     }
 
     private static @Nullable Duration getRetention(LogRoot root) {
@@ -215,7 +258,7 @@ public final class BackupWriter {
     }
 
     public long getCopiedBytes() {
-        return copiedBytes.get();
+        return copiedBytes.get() + sharedCopies.getCopiedBytes();
     }
 
     /** Returns empty if the database has been dropped. */
@@ -281,13 +324,14 @@ public final class BackupWriter {
         long version = head.getVersion();
         // Only the files can be collected, and the newest mostly are first. A later attempt reuses them, but nothing
         // else.
-        List<Copy> objects = Collections.synchronizedList(new ArrayList<>(Transfers.runTransfers(
-                head.state().listObjects().stream()
-                        .distinct()
-                        .sorted(Comparator.comparingLong(object ->
-                                -ManifestLog.findKeyVersion(object.getKey()).orElse(0)))
-                        .toList(),
-                this::copySharedObject)));
+        List<Copy> files = head.state().listObjects().stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(
+                        object -> -ManifestLog.findKeyVersion(object.getKey()).orElse(0)))
+                .map(object -> new Copy(object.getKey(), object.getKey(), object.getSizeBytes(), object.getCrc32C()))
+                .toList();
+        sharedCopies.copyObjects(new ManifestLog(store, database.id()).getDatabasePrefix(), files);
+        List<Copy> objects = Collections.synchronizedList(new ArrayList<>(files));
         // The stored checkpoint and the log after it would also hold past versions, with rows that have been erased
         // since.
         String checkpointKey = version == 0
@@ -311,43 +355,15 @@ public final class BackupWriter {
                 head.getVersion(),
                 head.epoch(),
                 copiedRoot,
-                objects));
-    }
-
-    private Copy copySharedObject(ObjectReference reference, Path file) throws IOException {
-        Copy object = new Copy(reference.getKey(), reference.getKey(), reference.getSizeBytes(), reference.getCrc32C());
-        if (!verifiedKeys.contains(object.key())) {
-            if (!location.getFile(object.backupKey(), file) || !Transfers.matchesCopy(file, object)) {
-                Files.deleteIfExists(file);
-                Transfers.verifyFile(downloadObject(object.key(), file), object);
-                storeFile(object, file);
-            }
-            verifiedKeys.add(object.key());
-        }
-        return object;
+                objects,
+                List.of()));
     }
 
     private Copy storePrivateObject(String key, ByteString content, Path file) throws IOException {
         Files.write(file, content.toByteArray());
         Copy object = new Copy(key, privatePrefix + key, Files.size(file), Transfers.computeChecksum(file));
-        storeFile(object, file);
-        return object;
-    }
-
-    private void storeFile(Copy object, Path file) throws IOException {
         location.putFile(object.backupKey(), file);
         copiedBytes.addAndGet(object.sizeBytes());
-    }
-
-    private Path downloadObject(String key, Path file) {
-        if (!store.getFile(key, file)) {
-            throw createMissingError(key);
-        }
-        return file;
-    }
-
-    private static WharfException createMissingError(String key) {
-        return new WharfException(
-                SqlState.SNAPSHOT_TOO_OLD, key + " is missing from storage; check the cluster with wharf verify");
+        return object;
     }
 }

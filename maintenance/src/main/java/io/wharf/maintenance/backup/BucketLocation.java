@@ -17,9 +17,7 @@ public record BucketLocation(ObjectStore store) implements BackupLocation {
     }
 
     @Override
-    public List<String> listKeys(String prefix) {
-        return store.listAllObjects(prefix).stream()
-                .map(ObjectStore.ObjectSummary::key)
-                .toList();
+    public List<ObjectStore.ObjectSummary> listObjects(String prefix) {
+        return store.listAllObjects(prefix);
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.maintenance.backup;
 
+import io.wharf.store.ObjectStore.ObjectSummary;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -7,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -49,14 +51,15 @@ public record DirectoryLocation(Path directory) implements BackupLocation {
     }
 
     @Override
-    public List<String> listKeys(String prefix) throws IOException {
+    public List<ObjectSummary> listObjects(String prefix) throws IOException {
         if (Files.notExists(directory.resolve(prefix))) {
             return List.of();
         }
         try (Stream<Path> files = Files.walk(directory.resolve(prefix))) {
             return files.filter(Files::isRegularFile)
-                    .map(file -> directory.relativize(file).toString())
-                    .sorted()
+                    .map(file -> new ObjectSummary(
+                            directory.relativize(file).toString(), file.toFile().length()))
+                    .sorted(Comparator.comparing(ObjectSummary::key))
                     .toList();
         }
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code wharf backup}. */
 @Command(
@@ -20,11 +21,21 @@ final class BackupCommand implements Callable<Integer> {
     @Mixin
     private LocationOptions location = new LocationOptions();
 
+    @Option(
+            names = "--verify",
+            description =
+                    "Read all files that LOCATION already has, instead of 1 GiB of them, and replace the damaged ones.")
+    private boolean verifiesAllFiles;
+
     @Override
     public Integer call() throws IOException {
         try (Closer closer = Closer.create()) {
             ClusterTarget.Storage storage = target.openStorage(closer);
-            BackupWriter writer = new BackupWriter(storage.store(), storage.tables(), location.openLocation(closer));
+            BackupWriter.Options options = verifiesAllFiles
+                    ? new BackupWriter.Options(Long.MAX_VALUE, BackupWriter.Options.DEFAULT.maxListObjectCount())
+                    : BackupWriter.Options.DEFAULT;
+            BackupWriter writer =
+                    new BackupWriter(storage.store(), storage.tables(), location.openLocation(closer), options);
             BackupManifest manifest = writer.writeBackup();
             System.out.printf(
                     "Backup %s has %,d databases and %,d bytes, of which %,d were copied.%n",

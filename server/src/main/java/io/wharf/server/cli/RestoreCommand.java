@@ -9,6 +9,8 @@ import io.wharf.server.local.LocalCluster;
 import io.wharf.server.node.StoreConnection;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,12 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Option(names = "--backup", paramLabel = "NAME", description = "Default: the newest backup in LOCATION.")
     private @Nullable String backupName;
+
+    @Option(
+            names = "--database",
+            paramLabel = "NAME",
+            description = "Restore only this database. Repeat it for several. Default: all.")
+    private Set<String> databaseNames = new HashSet<>();
 
     @Option(names = "--dir", paramLabel = "DIR", description = "Create and start a local cluster in DIR.")
     private @Nullable Path clusterDirectory;
@@ -43,7 +51,7 @@ final class RestoreCommand implements Callable<Integer> {
             throw new UsageException("restore needs --dir or --config");
         }
         try (Closer closer = Closer.create()) {
-            BackupRestorer restorer = new BackupRestorer(location.openLocation(closer), backupName);
+            BackupRestorer restorer = new BackupRestorer(location.openLocation(closer), backupName, databaseNames);
             if (clusterDirectory != null) {
                 new LocalCluster(new ClusterDirectory(clusterDirectory))
                         .restoreCluster(basePort, configurationFile, restorer);

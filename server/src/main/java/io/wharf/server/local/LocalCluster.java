@@ -89,19 +89,14 @@ public final class LocalCluster {
             throws IOException {
         PrivateFiles.createDirectory(directory.path());
         try (var _ = directory.lockCluster()) {
-            if (directory.hasCluster() && Files.exists(directory.getRestoreMarker())) {
+            String source = "%s %s %s".formatted(restorer.describeSource(), basePort, configurationFile);
+            boolean isIncomplete = directory.hasCluster() && Files.exists(directory.getRestoreMarker());
+            if (isIncomplete && !Files.readString(directory.getRestoreMarker()).equals(source)) {
                 deleteIncompleteRestore();
+                isIncomplete = false;
             }
-            if (directory.hasCluster()) {
-                throw new UsageException(directory.path() + " already holds a cluster; restore into a new directory");
-            }
-            PrivateFiles.writeFile(
-                    directory.getRestoreMarker(), restorer.getManifest().name());
-            try {
-                configureCluster(basePort, configurationFile);
-            } catch (IOException | RuntimeException exception) {
-                Files.delete(directory.getRestoreMarker());
-                throw exception;
+            if (!isIncomplete) {
+                configureRestore(source, basePort, configurationFile);
             }
             ClusterLayout layout = directory.readLayout();
             List<LocalNode> storageNodes =
@@ -123,6 +118,10 @@ public final class LocalCluster {
                                         role.bypassesRowSecurity(),
                                         role.membershipMicros())))
                                 .orElse(policy));
+            } catch (StoreUnavailableException exception) {
+                // The next attempt continues this one.
+                processes.stopNodes(storageNodes);
+                throw exception;
             } catch (IOException | RuntimeException exception) {
                 deleteIncompleteRestore();
                 throw exception;
@@ -131,6 +130,20 @@ public final class LocalCluster {
             directory.syncDirectory();
         }
         startCluster(null, null);
+    }
+
+    private void configureRestore(String source, @Nullable Integer basePort, @Nullable Path configurationFile)
+            throws IOException {
+        if (directory.hasCluster()) {
+            throw new UsageException(directory.path() + " already holds a cluster; restore into a new directory");
+        }
+        PrivateFiles.writeFile(directory.getRestoreMarker(), source);
+        try {
+            configureCluster(basePort, configurationFile);
+        } catch (IOException | RuntimeException exception) {
+            Files.delete(directory.getRestoreMarker());
+            throw exception;
+        }
     }
 
     private void deleteIncompleteRestore() throws IOException {
