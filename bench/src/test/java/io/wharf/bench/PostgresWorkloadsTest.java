@@ -27,11 +27,13 @@ class PostgresWorkloadsTest {
             strings = {
                 "mixed --profile baseline --rows 40000 --merge-rows 5000 --merge-alone --random-keys --multiple 0.05 --connections 20 --warmup-seconds 1 --before-seconds 1"
                         + " --after-seconds 1 --bursts 1 --closed-loop-seconds 1 --other-databases 1",
-                "mixed --rows 40000 --merge-rows 5000 --multiple 0.05 --connections 20 --warmup-seconds 1 --before-seconds 1"
+                "mixed --rows 40000 --merge-rows 5000 --heavy-rate 10 --multiple 0.05 --connections 20 --warmup-seconds 1 --before-seconds 1"
                         + " --after-seconds 3 --bursts 0 --closed-loop-seconds 1 --other-databases 0",
-                "mixed --searches --uuid-keys --rows 20000 --merge-rows 5000 --multiple 0.1 --connections 20 --warmup-seconds 1 --before-seconds 1"
+                "mixed --data-set day --update-percent 80 --random-keys --merge-alone --merge-hot-keys 0 --rows 40000 --merge-rows 5000 --multiple 0.05"
+                        + " --connections 20 --warmup-seconds 1 --before-seconds 1 --after-seconds 1 --bursts 0 --closed-loop-seconds 0 --other-databases 0",
+                "mixed --profile wide --uuid-keys --rows 20000 --merge-rows 5000 --multiple 0.1 --connections 20 --warmup-seconds 1 --before-seconds 1"
                         + " --after-seconds 1 --bursts 0 --closed-loop-seconds 0 --other-databases 0",
-                "mixed --statements 500 --rows 30000 --merge-rows 5000 --multiple 0.05 --query-factor 0.5 --connections 20 --warmup-seconds 1 --before-seconds 1"
+                "mixed --profile statements --statements 500 --rows 30000 --merge-rows 5000 --multiple 0.05 --query-factor 0.5 --connections 20 --warmup-seconds 1 --before-seconds 1"
                         + " --after-seconds 2 --bursts 0 --closed-loop-seconds 0 --other-databases 0",
                 "merge --rows 20000 --merge-rows 10000 --duckdb",
                 "copy --rows 20000",

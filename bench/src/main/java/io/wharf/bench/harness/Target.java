@@ -128,7 +128,26 @@ public final class Target {
         if (groupAddresses.isEmpty()) {
             throw new SQLException("the cluster has no node in the group " + group.getName());
         }
-        String address = groupAddresses.get(Math.floorMod(connectionCount.getAndIncrement(), groupAddresses.size()));
+        return connect(
+                groupAddresses.get(Math.floorMod(connectionCount.getAndIncrement(), groupAddresses.size())), database);
+    }
+
+    /** Runs {@code action} once on each node of {@code groups} that accepts a connection. */
+    public void runOnEachNode(List<Group> groups, String database, Client.Attempt<?> action) throws SQLException {
+        for (Group group : groups) {
+            for (String address : addresses.getOrDefault(group, List.of())) {
+                try (Connection connection = connect(address, database)) {
+                    action.run(connection);
+                } catch (SQLException exception) {
+                    if (!Client.isConnectFailure(exception) && !Client.isRefusal(exception)) {
+                        throw exception;
+                    }
+                }
+            }
+        }
+    }
+
+    private Connection connect(String address, String database) throws SQLException {
         connectPermits.acquireUninterruptibly();
         try {
             return DriverManager.getConnection("jdbc:postgresql://" + address + "/" + database, properties);

@@ -16,6 +16,7 @@ import io.wharf.bench.model.CheckQueue;
 import io.wharf.bench.model.HotKeys;
 import io.wharf.bench.model.Observation;
 import io.wharf.bench.model.Shape;
+import io.wharf.bench.model.StalenessRecorder;
 import io.wharf.bench.model.TableModel;
 import io.wharf.bench.model.Verdict;
 import io.wharf.bench.shipments.Hashing;
@@ -27,13 +28,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import org.HdrHistogram.ConcurrentHistogram;
-import org.HdrHistogram.Histogram;
 
 /** The dashboard connections, and the checks of their answers. */
 public final class DashboardLoad {
-    private record Staleness(double p50Millis, double p99Millis, double maxMillis) {}
-
     /** How far the server's clock may differ from the client's. */
     private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
 
@@ -45,10 +42,8 @@ public final class DashboardLoad {
     private final CheckQueue checks;
     private final List<Client> clients;
     private final LatencyRecorder recorder;
-    private final Histogram stalenessMicros = new ConcurrentHistogram(2);
+    private final StalenessRecorder staleness = new StalenessRecorder();
     private final AtomicLong requestCount = new AtomicLong();
-    private volatile long stalenessStartTime = Clock.NEVER;
-    private volatile long stalenessEndTime = Clock.NEVER;
 
     public DashboardLoad(
             Run run,
@@ -57,10 +52,9 @@ public final class DashboardLoad {
             HotKeys hotKeys,
             int connectionCount,
             int reachedRowCount,
-            boolean searchesHistory,
             int statementCount) {
         this.run = run;
-        this.queries = new DashboardQueries(model, hotKeys, reachedRowCount, searchesHistory, statementCount);
+        this.queries = new DashboardQueries(model, hotKeys, reachedRowCount, statementCount);
         this.checker = new AnswerChecker(model);
         this.checks = new CheckQueue(model, run.findings());
         this.clients = Client.connectClients(run.target(), Group.DASHBOARDS, database, connectionCount);
@@ -103,23 +97,16 @@ public final class DashboardLoad {
     }
 
     public void startStalenessRecording() {
-        stalenessStartTime = Clock.getNanos();
+        staleness.startRecording();
     }
 
     public void stopStalenessRecording() {
-        stalenessEndTime = Clock.getNanos();
+        staleness.stopRecording();
     }
 
     /** Requires that {@link #closeClients} has returned. */
-    public void reportStaleness(String label) {
-        run.report()
-                .addRow(
-                        "staleness",
-                        label,
-                        new Staleness(
-                                stalenessMicros.getValueAtPercentile(50) / 1e3,
-                                stalenessMicros.getValueAtPercentile(99) / 1e3,
-                                stalenessMicros.getMaxValue() / 1e3));
+    public void reportStaleness() {
+        staleness.addToReport(run.report());
     }
 
     /** Closes the connections, and waits for the checks of their answers. */
@@ -165,9 +152,7 @@ public final class DashboardLoad {
                 answerVerdict -> {
                     Verdict verdict =
                             counterVerdict == null ? answerVerdict : answerVerdict.combineWith(counterVerdict);
-                    if (sendTime >= stalenessStartTime && sendTime < stalenessEndTime) {
-                        stalenessMicros.recordValue(verdict.stalenessNanos() / 1000);
-                    }
+                    staleness.recordAnswer(observation, verdict);
                     run.findings()
                             .reportAnswer(
                                     shape.name(),

@@ -69,8 +69,7 @@ final class DashboardQueries {
     private final List<Template> weightedTemplates;
 
     /** Lookups and past windows reach {@code reachedRowCount} rows into the history. If {@code statementCount} is positive, that many generated statements replace the standard ones. */
-    DashboardQueries(
-            TableModel model, HotKeys hotKeys, int reachedRowCount, boolean searchesHistory, int statementCount) {
+    DashboardQueries(TableModel model, HotKeys hotKeys, int reachedRowCount, int statementCount) {
         this.firstPosition = Math.max(0, model.getDataset().getHistoryEnd() - reachedRowCount);
         this.rowAges = new Zipf(model.getDataset().getHistoryEnd() - firstPosition);
         this.model = model;
@@ -92,7 +91,8 @@ final class DashboardQueries {
         List<Template> windowTemplates = model.getDataset().isRealistic()
                 ? new WindowQueries(model, windows).listTemplates()
                 : listBaselineWindows();
-        List<Template> searches = searchesHistory ? new HistorySearches(model, windows).listTemplates() : List.of();
+        List<Template> searches =
+                model.getDataset().isWide() ? new HistorySearches(model, windows).listTemplates() : List.of();
         List<Template> wideLookups = model.getDataset().isWide()
                 ? List.of(new Template(DashboardShapes.WIDE_SHIPMENT, 1, this::lookUpHotKey))
                 : List.of();

@@ -16,6 +16,7 @@ import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Hashing;
 import io.wharf.bench.shipments.Shipment;
 import io.wharf.bench.shipments.ShipmentTables;
+import io.wharf.bench.shipments.UpsertForm;
 import io.wharf.bench.shipments.WideColumns;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,8 +85,11 @@ public final class IngestLoad {
 
     private List<UpsertStatement> listStatements(UpsertForm form) {
         if (!model.getDataset().isWide()) {
-            return List.of(
-                    new UpsertStatement(form, form.formatStatement(columnTypes), columnTypes, row -> row.getValues(1)));
+            return List.of(new UpsertStatement(
+                    form,
+                    form.formatStatement(columnTypes, "scan_count = shipments.scan_count + excluded.scan_count"),
+                    columnTypes,
+                    row -> row.getValues(1)));
         }
         List<String> types = form.listEventParameters(columnTypes, WideColumns.EVENT_TYPES);
         return IntStream.range(0, WideColumns.EVENT_KIND_COUNT)

@@ -12,8 +12,13 @@ import io.wharf.bench.harness.Schedule;
 import io.wharf.bench.harness.ServerCpu;
 import io.wharf.bench.harness.Tasks;
 import io.wharf.bench.harness.Timeline;
+import io.wharf.bench.harness.Traffic;
 import io.wharf.bench.harness.WorkloadCommand;
+import io.wharf.bench.model.Commit;
 import io.wharf.bench.model.TableModel;
+import io.wharf.bench.reference.ReferenceOptions;
+import io.wharf.bench.reference.ReferenceTables;
+import io.wharf.bench.reference.ReferenceTraffic;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.DatasetOptions;
 import io.wharf.bench.shipments.Profile;
@@ -38,6 +43,14 @@ import picocli.CommandLine.Option;
 public final class MixedCommand extends WorkloadCommand {
     private record Headline(double p99Millis, double worstWindowP99Millis, long missCount) {}
 
+    @FunctionalInterface
+    private interface Connector {
+        Traffic connectClients(int mergedHotKeyCount) throws SQLException;
+    }
+
+    /** A profile whose tables are set up. {@code trialMerge} returns the seconds of a warm MERGE of other rows. */
+    private record PreparedJob(Commit.Write<Double> trialMerge, Connector connector) {}
+
     private static final String DATABASE = "bench_mixed";
     private static final String BEFORE = "before MERGE";
     private static final String DURING = "during MERGE";
@@ -55,10 +68,16 @@ public final class MixedCommand extends WorkloadCommand {
     private final SetupOptions setupOptions = new SetupOptions();
 
     @Mixin
-    private final ReferenceLoad.Options loadOptions = new ReferenceLoad.Options();
+    private final OpenLoop.Options loadOptions = new OpenLoop.Options();
 
-    @Option(names = "--profile", description = "The form of the workload: realistic, wide, large or baseline.")
-    private Profile profile = Profile.REALISTIC;
+    @Option(names = "--profile", description = "The form of the workload: reference, baseline, statements or wide.")
+    private Profile profile = Profile.REFERENCE;
+
+    @Mixin
+    private final ReferenceOptions referenceOptions = new ReferenceOptions();
+
+    @Option(names = "--statements", description = "The number of distinct statements of the statements profile.")
+    private int statementCount = 5000;
 
     @Option(names = "--uuid-keys", description = "Use random uuid primary keys instead of integers.")
     private boolean uuidKeys;
@@ -113,26 +132,22 @@ public final class MixedCommand extends WorkloadCommand {
 
     @Override
     protected void validateOptions() {
-        if (profile == Profile.LARGE || profile == Profile.WIDE) {
-            loadOptions.enableSearches();
-        }
         requireOption(
-                !(loadOptions.searchesHistory() && datasetOptions.hasRandomKeys()),
-                "--searches and --random-keys exclude each other, because tracking codes would repeat");
+                !(profile == Profile.WIDE && datasetOptions.hasRandomKeys()),
+                "--profile wide and --random-keys exclude each other, because tracking codes would repeat");
+        requireOption(
+                !(profile == Profile.REFERENCE && uuidKeys), "--profile reference has --random-keys, not --uuid-keys");
+        requireOption(referenceOptions.isValid(), ReferenceOptions.LIMITS);
         requireOption(
                 !findsCapacity || (setupOptions.createsTables() && setupOptions.runsWorkload()),
                 "--find-capacity requires --step all");
-        requireOption(datasetOptions.isValid(mergeRowCount) && mergeRowCount > 0, DatasetOptions.LIMITS);
-        requireOption(loadOptions.isValid(), ReferenceLoad.Options.LIMITS);
+        requireOption(datasetOptions.isValid(mergeRowCount, profile) && mergeRowCount > 0, DatasetOptions.LIMITS);
+        requireOption(loadOptions.isValid(), OpenLoop.Options.LIMITS);
         requireOption(
                 !(uuidKeys && datasetOptions.hasRandomKeys()), "--uuid-keys and --random-keys exclude each other");
         requireOption(
-                loadOptions.getStatementCount() == 0
-                        || (profile == Profile.REALISTIC
-                                && loadOptions.getStatementCount() > 0
-                                && loadOptions.getStatementCount() <= GeneratedStatements.MAX_STATEMENT_COUNT),
-                "--statements must be from 0 to %,d, and requires --profile realistic"
-                        .formatted(GeneratedStatements.MAX_STATEMENT_COUNT));
+                statementCount > 0 && statementCount <= GeneratedStatements.MAX_STATEMENT_COUNT,
+                "--statements must be from 1 to %,d".formatted(GeneratedStatements.MAX_STATEMENT_COUNT));
         requireOption(setupOptions.isValid(), SetupOptions.LIMITS);
         requireOption(
                 IntStream.of(
@@ -189,47 +204,42 @@ public final class MixedCommand extends WorkloadCommand {
         if (!hasPlannedRestart) {
             run.target().reportSessionEndsTo(run.findings());
         }
-        Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone, profile, uuidKeys);
-        ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
-        tables.setUpTables(setupOptions, ShipmentTables.DASHBOARD_INDEXES);
+        int hotKeyCount = Math.min(mergedHotKeyCount, mergeRowCount / 2);
+        PreparedJob job = profile == Profile.REFERENCE ? prepareReferenceJob(run) : prepareBaselineJob(run);
         OtherDatabasesLoad otherDatabases = new OtherDatabasesLoad(run, DATABASE, otherDatabaseCount, otherRowCount);
         otherDatabases.setUpDatabases(setupOptions);
-        if (setupOptions.getStep() == SetupOptions.Step.INDEX) {
-            HistorySearches.createIndexes(run, DATABASE);
-        }
         if (!setupOptions.runsWorkload()) {
             return Map.of();
         }
-        int hotKeyCount = Math.min(mergedHotKeyCount, mergeRowCount / 2);
         run.report().addValue("merge_hot_keys", hotKeyCount);
         if (mergeAlone) {
             run.printProgress("Running a MERGE without load");
             try (Client client = new Client(run.target(), Group.ETL, DATABASE)) {
-                tables.warmUpMerge(client, Dataset.Merge.TRIAL);
-                run.report().addValue("merge_alone_seconds", tables.runMerge(client, Dataset.Merge.TRIAL));
+                run.report().addValue("merge_alone_seconds", job.trialMerge().run(client));
             }
         }
-        TableModel model = new TableModel(dataset);
-        ScienceLoad science = new ScienceLoad(run, DATABASE, model, scanCount);
         otherDatabases.connectClients();
-        try (ReferenceLoad load = new ReferenceLoad(run, DATABASE, loadOptions, model, hotKeyCount)) {
-            Load scans = science.startLoad();
+        Traffic traffic = job.connector().connectClients(hotKeyCount);
+        try (OpenLoop load = new OpenLoop(run, loadOptions, traffic)) {
+            List<Load> backgroundLoads = traffic.startBackgroundLoads();
             List<Load> lightLoads = otherDatabases.startLoads();
             load.startLoads();
             run.report().addValue("merge_start_second", load.getElapsedSeconds() + beforeSeconds);
             ServerCpu cpu = new ServerCpu(run.target());
-            runMergePhases(run, tables, model);
+            runMergePhases(run, traffic);
             load.reportCpu(cpu);
             load.stopDashboards();
-            runHarderForms(run, load.getDashboards());
-            scans.cancelLoad();
+            runHarderForms(run, traffic);
+            backgroundLoads.forEach(Load::cancelLoad);
             Load.stopLoads(lightLoads);
             load.close();
-            load.getDashboards().reportStaleness("dashboards, open loop");
             load.reportWindows();
             Map<String, Headline> headlines = reportLatencies(
-                    run, load.getRecorders(), List.of(science.getRecorder(), otherDatabases.getRecorder()));
-            load.reconcileTable();
+                    run,
+                    load.getRecorders(),
+                    Stream.concat(traffic.listBackgroundRecorders().stream(), Stream.of(otherDatabases.getRecorder()))
+                            .toList());
+            load.checkResults();
             otherDatabases.reconcileShipments();
             return headlines;
         } finally {
@@ -237,7 +247,53 @@ public final class MixedCommand extends WorkloadCommand {
         }
     }
 
-    private void runMergePhases(Run run, ShipmentTables tables, TableModel model) throws SQLException {
+    private PreparedJob prepareReferenceJob(Run run) throws SQLException {
+        ReferenceTables tables = ReferenceTables.setUpTables(
+                run,
+                DATABASE,
+                setupOptions,
+                referenceOptions,
+                datasetOptions.getRowCount(),
+                mergeRowCount,
+                mergeAlone,
+                datasetOptions.hasRandomKeys());
+        return new PreparedJob(
+                client -> {
+                    tables.warmUpMerge(client, Dataset.Merge.TRIAL);
+                    return tables.runMerge(client, Dataset.Merge.TRIAL);
+                },
+                hotKeyCount -> new ReferenceTraffic(
+                        run,
+                        DATABASE,
+                        referenceOptions,
+                        tables,
+                        loadOptions.getMultiple(),
+                        loadOptions.getConnectionCount(),
+                        hotKeyCount,
+                        scanCount));
+    }
+
+    private PreparedJob prepareBaselineJob(Run run) throws SQLException {
+        Dataset dataset = datasetOptions.createDataset(run, mergeRowCount, mergeAlone, profile, uuidKeys);
+        ShipmentTables tables = new ShipmentTables(run, DATABASE, dataset);
+        tables.setUpTables(setupOptions, ShipmentTables.DASHBOARD_INDEXES);
+        if (setupOptions.getStep() == SetupOptions.Step.INDEX) {
+            HistorySearches.createIndexes(run, DATABASE);
+        }
+        int generatedCount = profile == Profile.STATEMENTS ? statementCount : 0;
+        if (generatedCount > 0) {
+            run.report().addValue("dashboard_statements", generatedCount);
+        }
+        return new PreparedJob(
+                client -> {
+                    tables.warmUpMerge(client, Dataset.Merge.TRIAL);
+                    return tables.runMerge(client, Dataset.Merge.TRIAL);
+                },
+                hotKeyCount -> new BaselineTraffic(
+                        run, DATABASE, loadOptions, new TableModel(dataset), hotKeyCount, scanCount, generatedCount));
+    }
+
+    private void runMergePhases(Run run, Traffic traffic) throws SQLException {
         Client client =
                 Client.connectClients(run.target(), Group.ETL, DATABASE, 1).getFirst();
         run.printProgress("Measuring for " + beforeSeconds + " s before the MERGE");
@@ -249,11 +305,7 @@ public final class MixedCommand extends WorkloadCommand {
                 CompletableFuture.delayedExecutor(mergeTimeoutSeconds, TimeUnit.SECONDS));
         long startTime = Clock.getNanos();
         try (client) {
-            run.report()
-                    .addValue(
-                            "merge_seconds",
-                            model.getMergeCommit()
-                                    .trackWrite(client, writer -> tables.runMerge(writer, Dataset.Merge.MAIN)));
+            run.report().addValue("merge_seconds", traffic.runMerge(client));
         } catch (SQLException exception) {
             boolean timedOut = Clock.getSecondsSince(startTime) >= mergeTimeoutSeconds;
             run.findings()
@@ -271,23 +323,23 @@ public final class MixedCommand extends WorkloadCommand {
     }
 
     /** Runs the burst and closed-loop forms of the dashboards, while the other groups' load continues. */
-    private void runHarderForms(Run run, DashboardLoad dashboards) {
-        if (burstCount > 0 && dashboards.isConnected()) {
+    private void runHarderForms(Run run, Traffic traffic) {
+        if (burstCount > 0 && traffic.hasDashboardConnections()) {
             run.printProgress("Sending " + burstCount + " bursts");
             runForm(
                     run,
                     BURST,
                     BURST_INTERVAL.multipliedBy(2L * burstCount + 1).dividedBy(2),
-                    () -> dashboards.startLoad(
+                    () -> traffic.startDashboards(
                             Schedule.createBursts(loadOptions.getConnectionCount(), BURST_INTERVAL)));
         }
-        if (closedLoopSeconds > 0 && dashboards.isConnected()) {
+        if (closedLoopSeconds > 0 && traffic.hasDashboardConnections()) {
             run.printProgress("Keeping all dashboards busy for " + closedLoopSeconds + " s");
             runForm(
                     run,
                     CLOSED_LOOP,
                     Duration.ofSeconds(closedLoopSeconds),
-                    () -> dashboards.startLoad(Schedule.createClosedLoop()));
+                    () -> traffic.startDashboards(Schedule.createClosedLoop()));
         }
     }
 

@@ -66,7 +66,7 @@ final class OtherDatabasesLoad {
                         .loadTable(
                                 "shipments",
                                 dataset.getHistoryEnd(),
-                                (start, end) -> ShipmentTables.formatRows(dataset, start, end));
+                                (start, end) -> ShipmentTables.formatRows(dataset, (int) start, (int) end));
             }
         }
     }

@@ -69,7 +69,7 @@ public final class ReadsCommand extends WorkloadCommand {
         TableModel model = new TableModel(dataset);
         if (connectionCount > 0) {
             DashboardLoad dashboards = new DashboardLoad(
-                    run, DATABASE, model, new HotKeys(dataset, 0), connectionCount, Integer.MAX_VALUE, false, 0);
+                    run, DATABASE, model, new HotKeys(dataset, 0), connectionCount, Integer.MAX_VALUE, 0);
             try {
                 Load load = dashboards.startLoad(Schedule.createClosedLoop());
                 measurePhase(run, CLOSED_LOOP);

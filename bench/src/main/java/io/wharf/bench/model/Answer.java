@@ -70,6 +70,25 @@ public record Answer(List<long[]> rows, ImmutableIntArray scales) {
         return scales.get(columnIndex) == expectedScale || scales.get(columnIndex) == NO_SCALE;
     }
 
+    /** Returns how the columns differ from {@code expectedScales} in their number or their scales, or null. */
+    public @Nullable String findScaleProblem(int[] expectedScales) {
+        if (scales.length() != expectedScales.length) {
+            return "it has " + scales.length() + " columns instead of " + expectedScales.length;
+        }
+        for (int index = 0; index < expectedScales.length; index++) {
+            if (!hasScale(index, expectedScales[index])) {
+                return "column " + (index + 1) + " does not have the scale " + expectedScales[index];
+            }
+        }
+        return null;
+    }
+
+    public Answer removeLastColumn() {
+        return new Answer(
+                rows.stream().map(row -> Arrays.copyOf(row, row.length - 1)).toList(),
+                scales.subArray(0, scales.length() - 1));
+    }
+
     private static long encodeValue(@Nullable Object value) {
         return switch (value) {
             case null -> Dataset.NULL_CODE;

@@ -7,6 +7,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Checks that the answer of a dashboard query is exactly that of one recent snapshot. Thread-safe. */
@@ -37,19 +40,48 @@ public final class AnswerChecker {
         if (problem != null) {
             return Verdict.createWrong(problem);
         }
+        return runAttempts(
+                observation,
+                (limited, mode) -> checkRows(
+                        shape,
+                        selection,
+                        answer,
+                        limited,
+                        readsVersions && mode == SnapshotSearch.Mode.EXHAUSTIVE ? SnapshotSearch.Mode.EXACT : mode),
+                verdict -> verdict);
+    }
+
+    /**
+     * Finds the snapshot that has {@code fingerprint}. Unless {@code isExhaustive}, it tries only the likely ones.
+     *
+     * @param addContributions adds all commits to a search; those that the observation requires may be in one sum
+     */
+    public static SnapshotSearch.Result findSnapshot(
+            long fingerprint,
+            Observation observation,
+            boolean isExhaustive,
+            BiConsumer<SnapshotSearch, Observation> addContributions) {
+        return runAttempts(
+                observation,
+                (limited, mode) -> {
+                    SnapshotSearch search = new SnapshotSearch(limited, null);
+                    addContributions.accept(search, limited);
+                    return search.findSnapshot(fingerprint, isExhaustive ? mode : SnapshotSearch.Mode.QUICK);
+                },
+                SnapshotSearch.Result::verdict);
+    }
+
+    private static <T> T runAttempts(
+            Observation observation,
+            BiFunction<Observation, SnapshotSearch.Mode, T> runAttempt,
+            Function<T, Verdict> getVerdict) {
         for (int index = 0; ; index++) {
             Attempt attempt = ATTEMPTS.get(index);
             long limit = Math.min(attempt.maxStaleness().toNanos(), observation.maxStalenessNanos());
-            Verdict verdict = checkRows(
-                    shape,
-                    selection,
-                    answer,
-                    new Observation(observation.sendTime(), observation.responseTime(), limit),
-                    readsVersions && attempt.mode() == SnapshotSearch.Mode.EXHAUSTIVE
-                            ? SnapshotSearch.Mode.EXACT
-                            : attempt.mode());
-            if (verdict.problem() == null || index == ATTEMPTS.size() - 1) {
-                return verdict;
+            T result = runAttempt.apply(
+                    new Observation(observation.sendTime(), observation.responseTime(), limit), attempt.mode());
+            if (getVerdict.apply(result).problem() == null || index == ATTEMPTS.size() - 1) {
+                return result;
             }
         }
     }

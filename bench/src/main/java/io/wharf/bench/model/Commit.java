@@ -73,11 +73,11 @@ public final class Commit {
         markAcknowledged(Clock.getNanos());
     }
 
-    void markSent(long time) {
+    public void markSent(long time) {
         sendTime = time;
     }
 
-    void markAcknowledged(long time) {
+    public void markAcknowledged(long time) {
         acknowledgementTime = time;
     }
 
@@ -92,11 +92,11 @@ public final class Commit {
         return firstSeenTime.get();
     }
 
-    long getSendTime() {
+    public long getSendTime() {
         return sendTime;
     }
 
-    long getAcknowledgementTime() {
+    public long getAcknowledgementTime() {
         return acknowledgementTime;
     }
 }

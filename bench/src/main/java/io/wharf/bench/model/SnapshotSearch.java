@@ -6,7 +6,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the commits in its snapshot. That set must be possible in a serial order: it holds only commits that were sent before
  * the response, and with each commit, all that were acknowledged before that one was sent.
  */
-final class SnapshotSearch {
+public final class SnapshotSearch {
     /** How many sets a search tries. Every mode accepts only sets that are possible. */
     enum Mode {
         /** The sets that differ little from a prefix of the order of acknowledgement. */
@@ -49,12 +51,13 @@ final class SnapshotSearch {
 
     record Candidate(Commit commit, long sendTime, long acknowledgementTime, long firstSeenTime, long contribution) {}
 
-    /** @param visible tells which commits the answer is known to include */
-    record Result(Verdict verdict, Predicate<Commit> visible) {}
+    /** The outcome of a search. {@code visible} tells which commits the answer is known to include. */
+    public record Result(Verdict verdict, Predicate<Commit> visible) {}
 
     private final Observation observation;
     private final List<Candidate> candidates = new ArrayList<>();
     private final @Nullable CommitOrder commitOrder;
+    private final Map<Commit, Long> partialSums = new LinkedHashMap<>();
     private long certainSum;
 
     SnapshotSearch(Observation observation, @Nullable CommitOrder commitOrder) {
@@ -76,7 +79,17 @@ final class SnapshotSearch {
         }
     }
 
+    /** Like {@link #addContribution}, but it may be called several times for one commit. */
+    public void addPartialContribution(@Nullable Commit commit, long contribution) {
+        if (commit == null || isCertain(commit)) {
+            certainSum += contribution;
+        } else if (contribution != 0 && commit.getSendTime() <= observation.responseTime()) {
+            partialSums.merge(commit, contribution, Long::sum);
+        }
+    }
+
     Result findSnapshot(long fingerprint, Mode mode) {
+        partialSums.forEach(this::addContribution);
         long excess = certainSum - fingerprint;
         for (Candidate candidate : candidates) {
             excess += candidate.contribution();

@@ -11,7 +11,8 @@ import io.wharf.bench.harness.Schedule;
 import io.wharf.bench.harness.Tasks;
 import io.wharf.bench.harness.Timeline;
 import io.wharf.bench.harness.WorkloadCommand;
-import io.wharf.bench.mixed.ReferenceLoad;
+import io.wharf.bench.mixed.BaselineTraffic;
+import io.wharf.bench.mixed.OpenLoop;
 import io.wharf.bench.model.TableModel;
 import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.DatasetOptions;
@@ -38,7 +39,7 @@ public final class OverloadCommand extends WorkloadCommand {
     private final DatasetOptions datasetOptions = new DatasetOptions();
 
     @Mixin
-    private final ReferenceLoad.Options loadOptions = new ReferenceLoad.Options();
+    private final OpenLoop.Options loadOptions = new OpenLoop.Options();
 
     @Option(
             names = "--group",
@@ -88,7 +89,8 @@ public final class OverloadCommand extends WorkloadCommand {
         List<Flood> floods = kinds.stream()
                 .map(kind -> new Flood(run, DATABASE, group, kind, model, archive))
                 .toList();
-        try (ReferenceLoad load = new ReferenceLoad(run, DATABASE, loadOptions, model, 0)) {
+        try (OpenLoop load =
+                new OpenLoop(run, loadOptions, new BaselineTraffic(run, DATABASE, loadOptions, model, 0, 0, 0))) {
             load.startLoads();
             List<Client> writers = Client.connectClients(run.target(), Group.ETL, DATABASE, WRITER_COUNT);
             LatencyRecorder writerRecorder = run.createRecorder(Group.ETL.getName());
@@ -118,7 +120,7 @@ public final class OverloadCommand extends WorkloadCommand {
                     run.report(),
                     Stream.concat(load.getRecorders().stream(), Stream.of(writerRecorder))
                             .toList());
-            load.reconcileTable();
+            load.checkResults();
         }
     }
 

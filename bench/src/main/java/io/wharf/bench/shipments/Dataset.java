@@ -92,6 +92,7 @@ public final class Dataset {
                 new WallClock(historyEnd, hasLongHistory() ? ROWS_PER_SECOND : WallClock.INSERTED_ROWS_PER_SECOND);
     }
 
+    /** Returns whether the rows have wall-clock times and the further columns, as in all profiles but the baseline. */
     public boolean isRealistic() {
         return profile != Profile.BASELINE;
     }
@@ -102,7 +103,7 @@ public final class Dataset {
 
     /** Returns whether the history arrived at {@link #ROWS_PER_SECOND}, although new rows follow the wall clock. */
     public boolean hasLongHistory() {
-        return profile == Profile.LARGE || isWide();
+        return isWide();
     }
 
     public boolean hasUuidKeys() {

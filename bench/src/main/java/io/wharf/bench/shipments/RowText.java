@@ -1,22 +1,16 @@
 package io.wharf.bench.shipments;
 
 import java.nio.charset.StandardCharsets;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
 import java.util.UUID;
 
 /** Formats shipments as the text of COPY or as the rows of VALUES. */
 public final class RowText {
-    private static final DateTimeFormatter MINUTE_FORMAT =
-            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:", Locale.ROOT);
-    private static final int MINUTE_MICROS = 60_000_000;
-
     private final StringBuilder text;
-    private long formattedMinute = Long.MIN_VALUE;
-    private String minuteText = "";
+    private final ValueText values;
 
     public RowText(int expectedRowCount) {
         text = new StringBuilder(expectedRowCount * 200);
+        values = new ValueText(text);
     }
 
     public void appendCopyRow(Shipment row) {
@@ -72,43 +66,18 @@ public final class RowText {
                 .append(quote)
                 .append(separator);
         text.append(row.getWeightGrams()).append(separator);
-        appendCents(row.getChargeCents());
+        values.appendCents(row.getChargeCents());
         text.append(separator).append('0').append(separator).append(quote);
-        appendTime(row);
+        if (row.isRealistic()) {
+            values.appendInstant(row.getCreatedMicros());
+        } else {
+            values.appendTimestamp(row.getCreatedMicros());
+        }
         text.append(quote);
         if (row.isRealistic()) {
             text.append(separator);
-            appendCents(row.getDeclaredCents());
+            values.appendCents(row.getDeclaredCents());
             text.append(separator).append(quote).append(row.getAttributes()).append(quote);
         }
-    }
-
-    private void appendCents(long cents) {
-        text.append(cents / 100).append('.');
-        appendTwoDigits((int) (cents % 100));
-    }
-
-    private void appendTime(Shipment row) {
-        long micros = row.getCreatedMicros();
-        if (Math.floorDiv(micros, MINUTE_MICROS) != formattedMinute) {
-            formattedMinute = Math.floorDiv(micros, MINUTE_MICROS);
-            minuteText = MINUTE_FORMAT.format(Dataset.toTime(micros));
-        }
-        int microsOfMinute = Math.floorMod(micros, MINUTE_MICROS);
-        text.append(minuteText);
-        appendTwoDigits(microsOfMinute / 1_000_000);
-        text.append('.');
-        if (row.isRealistic()) {
-            appendTwoDigits(microsOfMinute / 10_000 % 100);
-            appendTwoDigits(microsOfMinute / 100 % 100);
-            appendTwoDigits(microsOfMinute % 100);
-            text.append("+00");
-        } else {
-            text.append(microsOfMinute / 100_000 % 10);
-        }
-    }
-
-    private void appendTwoDigits(int value) {
-        text.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
     }
 }

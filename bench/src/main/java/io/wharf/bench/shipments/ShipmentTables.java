@@ -60,8 +60,13 @@ public final class ShipmentTables {
 
     /** Returns the names of the NOT NULL columns' types, without modifiers. */
     public static List<String> listColumnTypes(Dataset dataset) {
+        return listColumnTypes(formatColumns(dataset));
+    }
+
+    /** Returns the names of the NOT NULL columns' types in the definitions {@code columns}. */
+    public static List<String> listColumnTypes(String columns) {
         return COLUMN_TYPE
-                .matcher(formatColumns(dataset))
+                .matcher(columns)
                 .results()
                 .map(match -> match.group(1))
                 .toList();
@@ -76,12 +81,16 @@ public final class ShipmentTables {
     }
 
     public String formatMerge(Dataset.Merge merge) {
+        return formatMerge(merge, primaryKey, dataset.isRealistic());
+    }
+
+    public static String formatMerge(Dataset.Merge merge, PrimaryKey primaryKey, boolean hasFurtherColumns) {
         return "MERGE INTO shipments t USING " + merge.getSourceTable() + " s ON " + primaryKey.formatEquality() + "\n"
                 + """
                 WHEN MATCHED THEN UPDATE SET status = s.status, charge = t.charge + s.charge
                 WHEN NOT MATCHED THEN INSERT VALUES (s.shipment_id, s.customer_id, s.carrier_id, s.origin_id, s.destination_id,
                   s.status, s.service_level, s.tracking_code, s.weight_grams, s.charge, s.scan_count, s.created_at"""
-                + (dataset.isRealistic() ? ", s.declared_value, s.attributes)" : ")");
+                + (hasFurtherColumns ? ", s.declared_value, s.attributes)" : ")");
     }
 
     /** Returns in COPY format the rows at positions {@code start} to {@code end - 1}, without the late ones. */
@@ -146,20 +155,35 @@ public final class ShipmentTables {
 
     /** Runs {@code merge} in the ETL group, checks its row count, and returns its seconds, retries and commit included. */
     public double runMerge(Client client, Dataset.Merge merge) throws SQLException {
+        return runMerge(run, client, merge, formatMerge(merge), dataset.getMergeRowCount(), dataset.isRealistic());
+    }
+
+    /** Runs {@code merge} as the statement {@code sql}. If {@code logsRun}, its transaction also inserts into {@code etl_runs}. */
+    public static double runMerge(
+            Run run, Client client, Dataset.Merge merge, String sql, long expectedRowCount, boolean logsRun)
+            throws SQLException {
         long startTime = Clock.getNanos();
         AtomicInteger attemptCount = new AtomicInteger();
-        long rowCount =
-                client.sendRequest(connection -> attemptMerge(connection, merge, attemptCount.incrementAndGet()));
+        long rowCount = client.sendRequest(connection -> attemptMerge(
+                connection,
+                merge,
+                sql,
+                attemptCount.incrementAndGet() > 1 && run.target().isPostgres(),
+                logsRun));
         if (merge == Dataset.Merge.MAIN) {
             run.report().addValue("merge_attempts", attemptCount.get());
         }
-        run.findings().checkCount("row count of MERGE", dataset.getMergeRowCount(), rowCount);
+        run.findings().checkCount("row count of MERGE", expectedRowCount, rowCount);
         return Clock.getSecondsSince(startTime);
     }
 
     /** Runs {@code merge} and rolls it back, so that the next MERGE meets warm caches and compiled code. */
     public void warmUpMerge(Client client, Dataset.Merge merge) throws SQLException {
-        client.executeStatements("BEGIN", formatMerge(merge), "ROLLBACK");
+        warmUpMerge(run, client, formatMerge(merge));
+    }
+
+    public static void warmUpMerge(Run run, Client client, String sql) throws SQLException {
+        client.executeStatements("BEGIN", sql, "ROLLBACK");
         if (run.target().isPostgres()) {
             client.executeStatements("VACUUM shipments");
         }
@@ -170,18 +194,19 @@ public final class ShipmentTables {
     }
 
     /** On PostgreSQL, a MERGE that deadlocks with upserts does so on every plain retry, so a retry locks out the other writers. */
-    private long attemptMerge(Connection connection, Dataset.Merge merge, int attemptNumber) throws SQLException {
-        boolean locksTable = run.target().isPostgres() && attemptNumber > 1;
+    private static long attemptMerge(
+            Connection connection, Dataset.Merge merge, String sql, boolean locksTable, boolean logsRun)
+            throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            if (!locksTable && !dataset.isRealistic()) {
-                return statement.executeLargeUpdate(formatMerge(merge));
+            if (!locksTable && !logsRun) {
+                return statement.executeLargeUpdate(sql);
             }
             return Client.runTransaction(connection, _ -> {
                 if (locksTable) {
                     statement.execute("LOCK TABLE shipments IN SHARE ROW EXCLUSIVE MODE");
                 }
-                long rowCount = statement.executeLargeUpdate(formatMerge(merge));
-                if (dataset.isRealistic()) {
+                long rowCount = statement.executeLargeUpdate(sql);
+                if (logsRun) {
                     statement.execute(
                             "INSERT INTO etl_runs VALUES ('" + merge.getSourceTable() + "', " + rowCount + ", now())");
                 }
@@ -190,12 +215,14 @@ public final class ShipmentTables {
         }
     }
 
-    static byte[] formatBlock(int start, int end, int block, BiFunction<Integer, Integer, byte[]> formatRange) {
+    private static byte[] formatBlock(int start, int end, int block, BiFunction<Integer, Integer, byte[]> formatRange) {
         return formatRange.apply(start + block * BLOCK_ROW_COUNT, Math.min(end, start + (block + 1) * BLOCK_ROW_COUNT));
     }
 
-    private void createDimensions(Client client) throws SQLException {
-        String end = dataset.isRealistic() ? ", revision integer NOT NULL)" : ")";
+    /** Creates and fills the dimension tables, with a column for updates if {@code hasRevisions}. */
+    public static void createDimensions(Client client, boolean hasRevisions) throws SQLException {
+        String end = hasRevisions ? ", revision integer NOT NULL)" : ")";
+        String rowEnd = hasRevisions ? "\t0\n" : "\n";
         client.executeStatements(
                 "CREATE TABLE customers (customer_id integer PRIMARY KEY, name text NOT NULL, segment text NOT NULL"
                         + end,
@@ -203,20 +230,31 @@ public final class ShipmentTables {
                 "CREATE TABLE locations (location_id integer PRIMARY KEY, city text NOT NULL, region text NOT NULL"
                         + end);
         loadDimension(
-                client, "customers", Dimensions.CUSTOMER_COUNT, Dimensions::getCustomerName, Dimensions::getSegment);
-        loadDimension(client, "carriers", Dimensions.CARRIER_COUNT, Dimensions::getCarrierName, Dimensions::getMode);
-        loadDimension(client, "locations", Dimensions.LOCATION_COUNT, Dimensions::getCity, Dimensions::getRegion);
+                client,
+                "customers",
+                Dimensions.CUSTOMER_COUNT,
+                Dimensions::getCustomerName,
+                Dimensions::getSegment,
+                rowEnd);
+        loadDimension(
+                client, "carriers", Dimensions.CARRIER_COUNT, Dimensions::getCarrierName, Dimensions::getMode, rowEnd);
+        loadDimension(
+                client, "locations", Dimensions.LOCATION_COUNT, Dimensions::getCity, Dimensions::getRegion, rowEnd);
     }
 
-    private void loadDimension(
-            Client client, String table, int rowCount, IntFunction<String> getName, IntFunction<String> getCategory)
+    private static void loadDimension(
+            Client client,
+            String table,
+            int rowCount,
+            IntFunction<String> getName,
+            IntFunction<String> getCategory,
+            String rowEnd)
             throws SQLException {
         client.copyRows(
                 table,
                 1,
                 _ -> IntStream.rangeClosed(1, rowCount)
-                        .mapToObj(id -> id + "\t" + getName.apply(id) + "\t" + getCategory.apply(id)
-                                + (dataset.isRealistic() ? "\t0\n" : "\n"))
+                        .mapToObj(id -> id + "\t" + getName.apply(id) + "\t" + getCategory.apply(id) + rowEnd)
                         .collect(Collectors.joining())
                         .getBytes(StandardCharsets.UTF_8));
     }
@@ -224,7 +262,7 @@ public final class ShipmentTables {
     private void createEmptyTables() throws SQLException {
         run.target().recreateDatabase(database);
         try (Client client = new Client(run.target(), Group.ETL, database)) {
-            createDimensions(client);
+            createDimensions(client, dataset.isRealistic());
             String columns = formatColumns(dataset);
             String allColumns = dataset.isWide() ? columns + WideColumns.DEFINITIONS : columns;
             client.executeStatements(
@@ -254,12 +292,13 @@ public final class ShipmentTables {
 
     private void loadTables(int shareIndex, int shareCount) {
         TableLoader loader = new TableLoader(run, database, shareIndex, shareCount);
-        loader.loadTable("shipments", dataset.getHistoryEnd(), (start, end) -> formatRows(dataset, start, end));
+        loader.loadTable(
+                "shipments", dataset.getHistoryEnd(), (start, end) -> formatRows(dataset, (int) start, (int) end));
         for (Dataset.Merge merge : dataset.listMerges()) {
             loader.loadTable(
                     merge.getSourceTable(),
                     dataset.getMergeRowCount(),
-                    (start, end) -> formatSourceRows(dataset, merge, start, end));
+                    (start, end) -> formatSourceRows(dataset, merge, (int) start, (int) end));
         }
     }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * The times of the rows of {@link Profile#REALISTIC}, in microseconds since {@link Dataset#TIME_ORIGIN}. Arrival times
+ * The times of the rows of a {@linkplain Dataset#isRealistic realistic} dataset, in microseconds since {@link Dataset#TIME_ORIGIN}. Arrival times
  * ascend with the position. A row's {@code created_at} is its arrival time, less a delay for one row in 1,000. Thread-safe.
  */
 public final class WallClock {

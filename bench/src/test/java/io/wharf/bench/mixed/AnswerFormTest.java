@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 /** The order, scales and NULLs of answers that arrive through JDBC. */
 class AnswerFormTest {
     private final TableModel model =
-            new TableModel(new Dataset(1, 1000, 0, false, Dataset.Keys.INCREASING, Profile.REALISTIC));
+            new TableModel(new Dataset(1, 1000, 0, false, Dataset.Keys.INCREASING, Profile.STATEMENTS));
 
     @AutoClose
     private final Connection connection = DriverManager.getConnection("jdbc:duckdb:");

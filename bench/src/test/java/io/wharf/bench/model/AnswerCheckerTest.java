@@ -44,7 +44,7 @@ class AnswerCheckerTest {
     private static final Shape HEAVIEST =
             Shape.createRows("heaviest", "", Column.SHIPMENT_ID, Column.WEIGHT).withTopRows(1, 5);
 
-    private final Dataset dataset = new Dataset(1, 200_000, 1000, false, Dataset.Keys.RANDOM, Profile.REALISTIC);
+    private final Dataset dataset = new Dataset(1, 200_000, 1000, false, Dataset.Keys.RANDOM, Profile.STATEMENTS);
     private final TableModel model = new TableModel(dataset);
     private final int historyEnd = dataset.getHistoryEnd();
 

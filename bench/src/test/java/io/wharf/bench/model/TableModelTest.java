@@ -16,7 +16,7 @@ class TableModelTest {
     @Test
     void retainsEveryRowThatACustomerQueryMaySelect() {
         TableModel model =
-                new TableModel(new Dataset(1, 20_000_000, 1000, false, Dataset.Keys.INCREASING, Profile.LARGE));
+                new TableModel(new Dataset(1, 20_000_000, 1000, false, Dataset.Keys.INCREASING, Profile.WIDE));
         for (int batchIndex = 0; batchIndex < 200; batchIndex++) {
             model.addBatch();
         }

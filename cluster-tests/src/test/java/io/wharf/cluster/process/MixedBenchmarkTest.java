@@ -23,7 +23,6 @@ class MixedBenchmarkTest {
                     "bench",
                     "mixed",
                     "--seed=1",
-                    "--searches",
                     "--json=" + reportFile,
                     "--rows=100000",
                     "--merge-rows=20000",

@@ -7,20 +7,16 @@ import io.wharf.bench.harness.Load;
 import io.wharf.bench.harness.Run;
 import io.wharf.bench.harness.Schedule;
 import io.wharf.bench.harness.ServerCpu;
-import io.wharf.bench.model.HotKeys;
-import io.wharf.bench.model.Reconciliation;
-import io.wharf.bench.model.TableModel;
-import io.wharf.bench.model.WharfVersionReader;
+import io.wharf.bench.harness.Traffic;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The shipments table with ingest and dashboards on it: the part of the reference load that several workloads share. */
-public final class ReferenceLoad implements AutoCloseable {
+/** Runs the ingest and the dashboards of a {@link Traffic} at their rates, and reports their windows. */
+public final class OpenLoop implements AutoCloseable {
     /** The options of the load. */
     public static final class Options {
         public static final String LIMITS =
@@ -40,18 +36,11 @@ public final class ReferenceLoad implements AutoCloseable {
         @Option(names = "--warmup-seconds", description = "How long the load runs before it is measured.")
         private int warmupSeconds = 20;
 
-        @Option(names = "--dashboard-rows", description = "How many of the newest rows the dashboards' lookups reach.")
+        @Option(
+                names = "--dashboard-rows",
+                description =
+                        "How many of the newest rows the dashboards' lookups reach, except in the reference profile.")
         private int dashboardRowCount = Integer.MAX_VALUE;
-
-        @Option(
-                names = "--searches",
-                description = "Index the table, and also search its whole history by tracking code and by customer.")
-        private boolean searchesHistory;
-
-        @Option(
-                names = "--statements",
-                description = "Replace the standard dashboard statements by this many distinct generated ones.")
-        private int statementCount;
 
         public boolean isValid() {
             return multiple > 0
@@ -69,16 +58,12 @@ public final class ReferenceLoad implements AutoCloseable {
             this.multiple = multiple;
         }
 
-        int getStatementCount() {
-            return statementCount;
+        int getWarmupSeconds() {
+            return warmupSeconds;
         }
 
-        void enableSearches() {
-            searchesHistory = true;
-        }
-
-        boolean searchesHistory() {
-            return searchesHistory;
+        int getDashboardRowCount() {
+            return dashboardRowCount;
         }
 
         public int getConnectionCount() {
@@ -93,13 +78,8 @@ public final class ReferenceLoad implements AutoCloseable {
     private static final double QUERIES_PER_SECOND = 2000;
 
     private final Run run;
-    private final String database;
     private final Options options;
-    private final TableModel model;
-    private final HotKeys hotKeys;
-    private final IngestLoad ingest;
-    private final @Nullable DimensionLoad dimensions;
-    private final DashboardLoad dashboards;
+    private final Traffic traffic;
     private final List<Load> ingestLoads = new ArrayList<>();
     private final List<Load> dashboardLoads = new ArrayList<>();
 
@@ -108,44 +88,16 @@ public final class ReferenceLoad implements AutoCloseable {
 
     private long endSecond;
 
-    /** Opens the connections, and prepares the dashboards' statements. */
-    public ReferenceLoad(Run run, String database, Options options, TableModel model, int mergedHotKeyCount)
-            throws SQLException {
+    public OpenLoop(Run run, Options options, Traffic traffic) {
         this.run = run;
-        this.database = database;
         this.options = options;
-        this.model = model;
-        model.setVersionReader(new WharfVersionReader(run.target(), database, model.getDataset()));
-        this.hotKeys = new HotKeys(model.getDataset(), mergedHotKeyCount);
+        this.traffic = traffic;
         run.report().addValue("load_multiple", options.multiple);
         run.report().addValue("dashboard_connections", options.connectionCount);
-        if (options.statementCount > 0) {
-            run.report().addValue("dashboard_statements", options.statementCount);
-        }
-        if (options.searchesHistory) {
-            HistorySearches.createIndexes(run, database);
-        }
-        run.printProgress("Opening %,d dashboard connections".formatted(options.connectionCount));
-        this.ingest = new IngestLoad(run, database, model, hotKeys, options.multiple);
-        this.dimensions = model.getDataset().isRealistic() ? new DimensionLoad(run, database) : null;
-        this.dashboards = new DashboardLoad(
-                run,
-                database,
-                model,
-                hotKeys,
-                options.connectionCount,
-                options.dashboardRowCount,
-                options.searchesHistory,
-                options.statementCount);
-        dashboards.prepareStatements(Duration.ofSeconds(options.warmupSeconds));
-    }
-
-    public DashboardLoad getDashboards() {
-        return dashboards;
     }
 
     public List<LatencyRecorder> getRecorders() {
-        return List.of(ingest.getRecorder(), dashboards.getRecorder());
+        return List.of(traffic.getIngestRecorder(), traffic.getDashboardRecorder());
     }
 
     /** Starts ingest and the open-loop dashboards, and returns after the warm-up. */
@@ -159,14 +111,11 @@ public final class ReferenceLoad implements AutoCloseable {
         run.target()
                 .findUptime()
                 .ifPresent(uptime -> run.report().addValue("uptime_at_warmup_seconds", uptime.toSeconds()));
-        ingestLoads.addAll(ingest.startLoads(options.multiple * ROWS_PER_SECOND));
-        if (dimensions != null) {
-            ingestLoads.add(dimensions.startLoad(ingest.getRecorder()));
-        }
-        dashboardLoads.add(dashboards.startLoad(
+        ingestLoads.addAll(traffic.startIngest(options.multiple * ROWS_PER_SECOND));
+        dashboardLoads.add(traffic.startDashboards(
                 Schedule.createPoisson(options.multiple * options.queryFactor * QUERIES_PER_SECOND, run.seed())));
         Clock.sleep(Duration.ofSeconds(options.warmupSeconds));
-        dashboards.startStalenessRecording();
+        traffic.startMeasurement();
     }
 
     /** Returns the time since the start of the warm-up. */
@@ -176,8 +125,8 @@ public final class ReferenceLoad implements AutoCloseable {
 
     /** Reports each window of the open loop, from the start of the warm-up. Requires that the load has stopped. */
     public void reportWindows() {
-        List<LatencyRecorder.Window> writes = ingest.getRecorder().listWindows(startSecond, endSecond);
-        List<LatencyRecorder.Window> reads = dashboards.getRecorder().listWindows(startSecond, endSecond);
+        List<LatencyRecorder.Window> writes = traffic.getIngestRecorder().listWindows(startSecond, endSecond);
+        List<LatencyRecorder.Window> reads = traffic.getDashboardRecorder().listWindows(startSecond, endSecond);
         run.report().addSeries("from_second", Lists.transform(writes, window -> window.startSecond() - startSecond));
         run.report().addSeries("ingest_p99_millis", Lists.transform(writes, LatencyRecorder.Window::p99Millis));
         run.report()
@@ -210,26 +159,19 @@ public final class ReferenceLoad implements AutoCloseable {
         endSecond = Clock.getSeconds();
         Load.stopLoads(dashboardLoads);
         dashboardLoads.clear();
-        dashboards.stopStalenessRecording();
+        traffic.stopMeasurement();
     }
 
-    /** Stops the load, and compares the table with the model. */
-    public void reconcileTable() throws SQLException {
+    /** Stops the load, checks its answers, and compares the table with the model. */
+    public void checkResults() throws SQLException {
         close();
-        Reconciliation.reportReconciliation(run, database, model, hotKeys);
-        if (dimensions != null) {
-            dimensions.reconcileTables();
-        }
+        traffic.checkResults();
     }
 
     @Override
     public void close() {
         Load.stopLoads(
                 Stream.concat(ingestLoads.stream(), dashboardLoads.stream()).toList());
-        ingest.closeClients();
-        if (dimensions != null) {
-            dimensions.closeClients();
-        }
-        dashboards.closeClients();
+        traffic.closeClients();
     }
 }

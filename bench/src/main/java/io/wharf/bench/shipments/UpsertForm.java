@@ -1,9 +1,6 @@
-package io.wharf.bench.mixed;
+package io.wharf.bench.shipments;
 
 import io.wharf.bench.harness.Client;
-import io.wharf.bench.shipments.Dataset;
-import io.wharf.bench.shipments.ShipmentTables;
-import io.wharf.bench.shipments.WideColumns;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -14,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The ways in which a client sends an upsert of many rows. */
-enum UpsertForm {
+public enum UpsertForm {
     /** One statement with a parameter for each value. */
     VALUES("upsert"),
     /** One statement with an array parameter for each column. */
@@ -33,28 +30,27 @@ enum UpsertForm {
         this.shapeName = shapeName;
     }
 
-    String getShapeName() {
+    public String getShapeName() {
         return shapeName;
     }
 
     /** Returns how many rows one call of {@link #sendRows} commits atomically. */
-    int getCommitRowCount() {
+    public int getCommitRowCount() {
         return this == BATCH ? MAX_ATOMIC_BATCH_SIZE : Dataset.BATCH_ROW_COUNT;
     }
 
-    String formatStatement(List<String> columnTypes) {
+    public String formatStatement(List<String> columnTypes, String assignments) {
         String row = formatRow(columnTypes);
         String source = switch (this) {
             case VALUES -> "VALUES " + String.join(",", Collections.nCopies(getCommitRowCount(), row));
             case UNNEST -> "SELECT * FROM unnest" + row;
             case BATCH, TRANSACTION -> "VALUES " + row;
         };
-        return "INSERT INTO shipments " + source
-                + " ON CONFLICT (shipment_id) DO UPDATE SET scan_count = shipments.scan_count + excluded.scan_count";
+        return "INSERT INTO shipments " + source + " ON CONFLICT (shipment_id) DO UPDATE SET " + assignments;
     }
 
     /** Returns the statement that records an event in the wide profile. Its rows are those of {@link #listEventParameters}. */
-    String formatEventStatement(List<String> columnTypes, int eventKind) {
+    public String formatEventStatement(List<String> columnTypes, int eventKind) {
         String names = String.join(", ", WideColumns.listEventColumns(eventKind));
         String sourceAssignments = WideColumns.formatAssignments(eventKind, name -> "s." + name);
         return switch (this) {
@@ -78,7 +74,7 @@ enum UpsertForm {
     }
 
     /** Orders the values or types of a shipment's NOT NULL columns and of an event as {@link #formatEventStatement} needs them. */
-    <T> List<T> listEventParameters(List<T> shipment, List<T> event) {
+    public <T> List<T> listEventParameters(List<T> shipment, List<T> event) {
         return (this == BATCH
                         ? Stream.concat(event.stream(), Stream.of(shipment.getFirst()))
                         : Stream.concat(shipment.stream().limit(this == UNNEST ? 1 : shipment.size()), event.stream()))
@@ -92,7 +88,7 @@ enum UpsertForm {
     }
 
     /** Makes one attempt with {@code sql} from {@link #formatStatement}, and returns the row count. */
-    long sendRows(Connection connection, String sql, List<String> columnTypes, List<List<Object>> rows)
+    public long sendRows(Connection connection, String sql, List<String> columnTypes, List<List<Object>> rows)
             throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             return switch (this) {
