@@ -148,4 +148,5 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 ## Large tables
 
 - [The main job on a billion rows, before projections](full-size-before-projections.md)
+- [The reference load, and checking its answers on billions of rows](reference-load.md)
 - [Reading small pages of many objects](page-reads.md)

@@ -38,7 +38,7 @@ final class DashboardShapes {
             CHARGE,
             CREATED_AT);
 
-    /** The same lookup with the columns that only the realistic profile has. */
+    /** The same lookup with the columns that only a realistic dataset has. */
     static final Shape SHIPMENT_DETAILS = Shape.createRows(
             SHIPMENT.name(),
             SHIPMENT.sql().replace("created_at", "created_at, declared_value, attributes"),

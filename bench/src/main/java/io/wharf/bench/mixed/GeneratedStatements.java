@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Generates thousands of distinct dashboard statements for the realistic profile, from random projections, filters, groupings, joins and windows. */
+/** Generates thousands of distinct dashboard statements for a realistic dataset, from random projections, filters, groupings, joins and windows. */
 final class GeneratedStatements {
     static final int MAX_STATEMENT_COUNT = 10_000;
 

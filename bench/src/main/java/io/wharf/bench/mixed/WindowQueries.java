@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * The dashboard queries of the realistic profile that cover a period of wall-clock time. A query whose window depends on
+ * The dashboard queries of a realistic dataset that cover a period of wall-clock time. A query whose window depends on
  * {@code now()} returns it as its last column, so that the check knows the exact bound. Thread-safe.
  */
 final class WindowQueries {

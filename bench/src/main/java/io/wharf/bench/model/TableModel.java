@@ -143,7 +143,7 @@ public final class TableModel {
         return customerIndex;
     }
 
-    /** Returns an index that only the realistic profile fills. */
+    /** Returns an index that only a realistic dataset fills. */
     RowIndex getCarrierIndex() {
         return carrierIndex;
     }

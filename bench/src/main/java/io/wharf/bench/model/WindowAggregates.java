@@ -5,7 +5,7 @@ import io.wharf.bench.shipments.WallClock;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Selects the rows of thousands of aggregates over the recent windows of all customers, in the realistic profile. Thread-safe. */
+/** Selects the rows of thousands of aggregates over the recent windows of all customers, in a realistic dataset. Thread-safe. */
 public final class WindowAggregates {
     /** An aggregate without a limit, over the rows for which each of {@code filters} is 1 instead of 0. */
     public record FilteredShape(Shape shape, List<Column> filters) {

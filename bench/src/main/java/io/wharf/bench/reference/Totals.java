@@ -19,10 +19,10 @@ final class Totals {
         this.cells = new long[window.getCellCount() * MEASURE_COUNT];
     }
 
-    static void addToCell(long[] cells, int cell, long rowCount, long chargeCents, long weightGrams) {
-        cells[cell * MEASURE_COUNT] += rowCount;
-        cells[cell * MEASURE_COUNT + 1] += chargeCents;
-        cells[cell * MEASURE_COUNT + 2] += weightGrams;
+    static void addToCell(long[] cells, int cell, ShipmentRow row, long sign) {
+        cells[cell * MEASURE_COUNT] += sign;
+        cells[cell * MEASURE_COUNT + 1] += sign * row.getChargeCents();
+        cells[cell * MEASURE_COUNT + 2] += sign * row.getWeightGrams();
     }
 
     Window getWindow() {
@@ -42,12 +42,7 @@ final class Totals {
     void addRow(ShipmentRow row, int sign) {
         int firstCell =
                 window.getBucket(row.getCreatedMicros()) * window.grouping().getGroupCount();
-        addToCell(
-                cells,
-                firstCell + row.getGroup(window.grouping()),
-                sign,
-                sign * row.getChargeCents(),
-                (long) sign * row.getWeightGrams());
+        addToCell(cells, firstCell + row.getGroup(window.grouping()), row, sign);
         maxWeightGrams = Math.max(maxWeightGrams, row.getWeightGrams());
     }
 

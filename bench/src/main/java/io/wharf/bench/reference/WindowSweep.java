@@ -19,18 +19,12 @@ final class WindowSweep implements ChangeSink {
     /** The running sums of each filter group that some window needs. They share one array, which saves cache misses. */
     private static final class RunningSums {
         static final int ABSENT = -1;
-        static final int BUFFERED_ROW_COUNT = 128;
 
         final Attribute filter;
         final Attribute grouping;
         final int[] firstCells;
         long[] cells = {};
         int cellCount;
-
-        /** The cell and the measures of the latest rows. A loop that only adds them lets the cache misses overlap. */
-        final long[] buffer = new long[BUFFERED_ROW_COUNT * (1 + Totals.MEASURE_COUNT)];
-
-        int bufferLength;
 
         RunningSums(Attribute filter, Attribute grouping) {
             this.filter = filter;
@@ -49,25 +43,11 @@ final class WindowSweep implements ChangeSink {
         void addRow(ShipmentRow row, long sign) {
             int firstCell = firstCells[row.getGroup(filter)];
             if (firstCell != ABSENT) {
-                buffer[bufferLength++] = firstCell + (long) row.getGroup(grouping);
-                buffer[bufferLength++] = sign;
-                buffer[bufferLength++] = sign * row.getChargeCents();
-                buffer[bufferLength++] = sign * row.getWeightGrams();
-                if (bufferLength == buffer.length) {
-                    flushBuffer();
-                }
+                Totals.addToCell(cells, firstCell + row.getGroup(grouping), row, sign);
             }
-        }
-
-        void flushBuffer() {
-            for (int start = 0; start < bufferLength; start += 1 + Totals.MEASURE_COUNT) {
-                Totals.addToCell(cells, (int) buffer[start], buffer[start + 1], buffer[start + 2], buffer[start + 3]);
-            }
-            bufferLength = 0;
         }
 
         void addToTotals(Totals totals, int bucket, int sign) {
-            flushBuffer();
             totals.addCells(
                     bucket, cells, firstCells[totals.getWindow().filterGroup()], grouping.getGroupCount(), sign);
         }

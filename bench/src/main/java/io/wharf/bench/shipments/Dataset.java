@@ -110,7 +110,7 @@ public final class Dataset {
         return keys == Keys.UUID;
     }
 
-    /** Returns the clock that gives the rows their times in the realistic profile. */
+    /** Returns the clock that gives the rows their times in a realistic dataset. */
     public WallClock getWallClock() {
         return wallClock;
     }

@@ -127,7 +127,7 @@ public final class Shipment {
         return getShipmentId() % 1_000_000_007 * 982_451_653 % 999_999_999_989L;
     }
 
-    /** Weights are uniform in the baseline profile, and follow a Pareto distribution in the realistic one. */
+    /** Weights are uniform in the baseline profile, and follow a Pareto distribution in a realistic dataset. */
     public int getWeightGrams() {
         return dataset.isRealistic()
                 ? (int) (500 / Math.sqrt((((firstBits >>> 5) & 0xFFFFFFFFFL) + 1) * 0x1p-36))

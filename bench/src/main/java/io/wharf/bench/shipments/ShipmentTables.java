@@ -25,7 +25,7 @@ public final class ShipmentTables {
             service_level text NOT NULL, tracking_code text NOT NULL, weight_grams integer NOT NULL,
             charge numeric(12,2) NOT NULL, scan_count integer NOT NULL, created_at timestamp NOT NULL""";
 
-    /** The NOT NULL columns of the realistic profile. */
+    /** The NOT NULL columns of a realistic dataset. */
     public static final String REALISTIC_COLUMN_NAMES =
             COLUMNS.replaceAll(" \\S+ NOT NULL", "") + ", declared_value, attributes";
 
