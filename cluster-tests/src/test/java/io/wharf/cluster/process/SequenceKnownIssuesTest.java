@@ -65,7 +65,6 @@ class SequenceKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "rows whose id is lastval")
     void lastvalIsThatOfAStoredRowAfterACatchUpTurnsAnInsertIntoAnUpdate() throws SQLException {
         cluster.executeSql(NODE_ID, """
                 CREATE TABLE tickets (code int PRIMARY KEY, id serial, is_repeated boolean);

@@ -81,7 +81,6 @@ class SharedDataTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "order of the returned scores")
     void returningFollowsASortKeyThatACatchUpChanges() throws Exception {
         cluster.executeSql("ingest-0", """
                 CREATE TABLE new_scores (id int PRIMARY KEY, score int); INSERT INTO new_scores VALUES (1, 10), (2, 20), (3, 30);

@@ -1,5 +1,6 @@
 package io.wharf.engine.write;
 
+import io.wharf.sql.plan.Plan;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -206,8 +207,11 @@ public final class LoggedWrite implements LoggedStatement {
             if (storesOrderedValues(write, result) && keepsValueOrder(write)) {
                 throw new RerunRequiredException("takes sequence values in the order of its source");
             }
-            if (mayDiscardLastValue(write, result) && allowsOptionalRerun()) {
+            if (allowsOptionalRerun() && mayDiscardLastValue(write, previous, new Run(before, after), result)) {
                 throw new RerunRequiredException("may discard the row of its last sequence value");
+            }
+            if (allowsOptionalRerun() && mayReorderReturnedRows(write, result)) {
+                throw new RerunRequiredException("returns rows in the order of a sort key that may have changed");
             }
             lastRecomputed = new Run(before, after);
         } catch (RerunRequiredException e) {
@@ -242,20 +246,39 @@ public final class LoggedWrite implements LoggedStatement {
         return SequenceCalls.isSortedInsert(write) || allowsOptionalRerun();
     }
 
-    /** Returns whether the statement may run again whole only for the sake of its sequence values. */
+    /** Returns whether the statement may run again whole only for the sake of its sequence values or the order of its result. */
     private boolean allowsOptionalRerun() {
         return slowRerunCount == 0 && statement.getOutcome().rowCount() <= MAX_RENUMBERED_ROW_COUNT;
     }
 
     /**
-     * Returns whether lastval identifies a row of {@code write}, and {@code result} may have discarded that row. The row count has
-     * changed, so the catch-up succeeds only if the client has received no generated value.
+     * Returns whether lastval identifies a row of {@code write}, and {@code result} may have discarded that row, because
+     * {@code current} inserts fewer rows than {@code previous}. If the client has received generated values, the result changes anyway.
      */
-    private boolean mayDiscardLastValue(Write write, KeyRecomputation.Result result) {
-        return result.rowCountDelta() < 0
-                && SequenceCalls.countNextValueCalls(write.changes()) > 0
-                && (statement.getOutcome().rowCount() + result.rowCountDelta() <= 1
-                        || SequenceCalls.numbersOrderedRows(write));
+    private boolean mayDiscardLastValue(Write write, Run previous, Run current, KeyRecomputation.Result result) {
+        if (SequenceCalls.countNextValueCalls(write.changes()) == 0) {
+            return false;
+        }
+        long previousCount = statement.getOutcome().rowCount();
+        long currentCount = previousCount + result.rowCountDelta();
+        if (write.kind() == Write.Kind.MERGE && result.changeCount() > 0 && !SequenceCalls.affectsMatchedRows(write)) {
+            // Only the inserts take values. An upsert also takes one for each row that it updates.
+            previousCount -= findDeletedIds(previous.before, previous.after).size();
+            currentCount -= findDeletedIds(current.before, current.after).size();
+        }
+        return currentCount < previousCount && (currentCount <= 1 || SequenceCalls.numbersOrderedRows(write));
+    }
+
+    /** A recomputed row keeps its index in the result. Another run would change generated values, which a block may have read. */
+    private boolean mayReorderReturnedRows(Write write, KeyRecomputation.Result result) {
+        return result.changeCount() > 0
+                && !statement.isReported()
+                && !(inBlock && Plans.isVolatile(write.changes()))
+                && SourceOrder.needsNumbers(write)
+                && Plans.containsNode(
+                        write.changes(),
+                        node -> (node instanceof Plan.Sort || node instanceof Plan.DistinctOn)
+                                && Plans.containsNode(node, Plan.TableScan.class::isInstance));
     }
 
     /** Returns the rows of another run of {@code write}, or null if its query must run. A point write then keeps its generated values. */
