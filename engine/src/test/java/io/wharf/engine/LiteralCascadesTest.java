@@ -115,4 +115,19 @@ class LiteralCascadesTest extends EngineTestBase {
             local.expectError(ddl.formatted("'source.facts'::regclass::bigint"), "42501");
         }
     }
+
+    @Test
+    void renameEditsOnlyLiteralsThatAreCastThemselves() {
+        local.execute("""
+                CREATE TABLE piers (id int);
+                CREATE TABLE pier_changes (grouped bigint DEFAULT CAST((('piers')) AS regclass)::bigint);
+                CREATE VIEW pier_oids AS SELECT ('piers')::regclass::bigint AS grouped, lower(('piers'))::regclass::bigint AS computed;
+                ALTER TABLE piers RENAME TO former_piers; CREATE TABLE piers (id int)""");
+        assertThat(local.queryValue(
+                        "INSERT INTO pier_changes DEFAULT VALUES RETURNING grouped = 'former_piers'::regclass::bigint"))
+                .isEqualTo("true");
+        assertThat(local.queryValue(
+                        "SELECT grouped = 'former_piers'::regclass::bigint, computed = 'piers'::regclass::bigint FROM pier_oids"))
+                .isEqualTo("true|true");
+    }
 }

@@ -74,7 +74,6 @@ class PlannerKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "functions after CASCADE.*get_port_oid")
     void cascadeDropsAFunctionWhoseParameterDefaultNamesTheTable() throws SQLException {
         executeSql("""
                 CREATE TABLE ports (id int);
@@ -86,7 +85,6 @@ class PlannerKnownIssuesTest {
     }
 
     @Test
-    @KnownIssue(failurePattern = "relation \".*piers\" does not exist")
     void regclassLiteralInParenthesesFollowsItsTable() throws SQLException {
         executeSql("""
                 CREATE TABLE piers (id int); CREATE TABLE pier_changes (table_oid bigint DEFAULT ('piers')::regclass::bigint);

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import java.util.stream.Stream;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.FunctionDefinition;
@@ -76,7 +77,7 @@ final class DropBinder {
         for (int index = 0; index < closure.size(); index++) {
             RelationDefinition source = closure.get(index);
             catalog.getRelations().stream()
-                    .filter(relation -> (dependsOn(relation, source) || relations.usesSequenceOf(relation, source.id()))
+                    .filter(relation -> (dependsOn(relation, source) || relations.usesSequenceOf(relation, source.id()) || namesInParameterDefault(catalog, relation, source))
                             && !closure.contains(relation))
                     .sorted(Comparator.comparing(RelationDefinition::name))
                     .toList()
@@ -223,6 +224,15 @@ final class DropBinder {
             }
         }
         return new Command.ChangeSchema("TRUNCATE TABLE", changes, List.of());
+    }
+
+    private static boolean namesInParameterDefault(
+            SchemaCatalog catalog, RelationDefinition relation, RelationDefinition source) {
+        return relation instanceof FunctionDefinition function
+                && function.parameters().stream()
+                        .flatMap(parameter -> Stream.ofNullable(parameter.defaultSql()))
+                        .flatMap(sql -> TableLiterals.listRelations(sql, catalog).stream())
+                        .anyMatch(named -> named.id() == source.id());
     }
 
     private static boolean dependsOn(RelationDefinition relation, RelationDefinition source) {

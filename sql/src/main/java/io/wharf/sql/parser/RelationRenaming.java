@@ -30,6 +30,9 @@ public final class RelationRenaming {
         TokenStream tokens = new TokenStream(sql);
         StringBuilder result = new StringBuilder();
         int copiedOffset = 0;
+        // The parentheses directly before the current token, apart from those of a call.
+        int groupCount = 0;
+        boolean followsName = false;
         while (tokens.peek().kind() != TokenKind.END) {
             int startOffset = tokens.getOffset();
             // TABLE allows no alias, and ONLY no subquery.
@@ -49,13 +52,16 @@ public final class RelationRenaming {
             } else if (namesByOffset.containsKey(token.offset())) {
                 tokens.parseNameSuffix(token.text(), token.offset());
                 replacement = namesByOffset.get(token.offset());
-            } else if (token.kind() == TokenKind.STRING && isAtRegclassCast(tokens)) {
+            } else if (token.kind() == TokenKind.STRING && isAtRegclassCast(tokens, groupCount)) {
                 replacement = "'" + renameLiteral.apply(token.text()).replace("'", "''") + "'";
             } else if (tokens.peek(2).matches(".")
                     && newAliases.contains(tokens.peek(1).text())
                     && tokens.accept(".")) {
                 replacement = "";
             }
+            groupCount = token.matches("(") && !followsName ? groupCount + 1 : 0;
+            followsName = token.kind() == TokenKind.QUOTED_IDENTIFIER
+                    || (token.kind() == TokenKind.WORD && !Keywords.isReserved(token.text()));
             if (replacement != null) {
                 result.append(sql, copiedOffset, startOffset).append(replacement);
                 copiedOffset = tokens.getEndOffset();
@@ -80,8 +86,14 @@ public final class RelationRenaming {
         return columns;
     }
 
-    private static boolean isAtRegclassCast(TokenStream tokens) {
-        return (tokens.isAt("::") || tokens.isAt("as"))
-                && tokens.peek(tokens.peek(1).matches("pg_catalog") ? 3 : 1).matches("regclass");
+    /** Up to {@code groupCount} closing parentheses may precede the cast. */
+    private static boolean isAtRegclassCast(TokenStream tokens, int groupCount) {
+        int index = 0;
+        while (index < groupCount && tokens.peek(index).matches(")")) {
+            index++;
+        }
+        return (tokens.peek(index).matches("::") || tokens.peek(index).matches("as"))
+                && tokens.peek(index + (tokens.peek(index + 1).matches("pg_catalog") ? 3 : 1))
+                        .matches("regclass");
     }
 }
