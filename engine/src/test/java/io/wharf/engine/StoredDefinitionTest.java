@@ -487,4 +487,22 @@ class StoredDefinitionTest extends EngineTestBase {
         local.execute("ALTER TABLE first_readings ALTER n SET DEFAULT nextval('readings_n_seq')");
         local.execute("ALTER TABLE first_readings ALTER shared SET DEFAULT nextval('ids')");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            (label::level >= 'high')::text | ALTER TYPE level RENAME VALUE 'low' TO 'lowest' | 22P02
+            'sensors'::regclass::oid::text | ALTER TABLE sensors RENAME TO old_sensors | 2BP01
+            'sensors'::regclass::oid::text | DROP TABLE sensors | 2BP01
+            """)
+    void ddlCannotRemoveALabelOrTableOfAVirtualColumn(String bodySql, String ddl, String expectedState) {
+        local.execute("""
+                CREATE TYPE level AS ENUM ('low', 'high', 'top'); CREATE TABLE sensors (id int);
+                CREATE FUNCTION describe_label(label text) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT %s$$;
+                CREATE TABLE readings (label text, description text GENERATED ALWAYS AS (describe_label(label)) VIRTUAL);
+                INSERT INTO readings VALUES ('low')""".formatted(bodySql));
+        local.expectError(ddl, expectedState);
+        local.execute("ALTER TYPE level RENAME VALUE 'top' TO 'highest'; ALTER TABLE sensors ADD note text");
+        assertThat(local.queryValue("SELECT count(*) FROM readings WHERE description = describe_label(label)"))
+                .isEqualTo("1");
+    }
 }

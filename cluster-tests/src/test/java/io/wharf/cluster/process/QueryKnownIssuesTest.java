@@ -300,8 +300,6 @@ class QueryKnownIssuesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             other_owner | enum_last(NULL::level)::text | CREATE ROLE reading_owner; ALTER TABLE readings OWNER TO reading_owner | ALTER TYPE level ADD VALUE 'top'
-            label_order | (label::level >= 'high')::text | ALTER TYPE level RENAME VALUE 'low' TO 'lowest' | ALTER TYPE level ADD VALUE 'low'
-            swapped_table | 'sensors'::regclass::oid::text | ALTER TABLE sensors RENAME TO old_sensors | CREATE TABLE sensors (id int)
             """)
     @KnownIssue(failurePattern = "virtual value equals its expression")
     void virtualColumnFollowsDdlOnTheNamesOfItsBody(

@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import io.wharf.data.RelationDefinition;
+import java.util.Locale;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
@@ -63,14 +65,29 @@ record VirtualColumns(BindContext context) {
                     // The constraints and the default of a domain change no result.
                     case SchemaChange.AlterRelation(UserObject object) ->
                         !(object instanceof TypeDefinition type && type.base() != null && keepsName(type));
+                    case SchemaChange.AlterRelation(RelationDefinition relation) ->
+                        catalog.findRelation(relation.id())
+                                .filter(old -> !TableLiterals.formatLiteral(old).equals(TableLiterals.formatLiteral(relation)))
+                                .filter(this::mayBeNamedInBody)
+                                .isPresent();
                     case SchemaChange.DropRelation(long id) ->
-                        catalog.findRelation(id).orElse(null) instanceof UserObject;
+                        catalog.findRelation(id)
+                                .filter(old -> old instanceof UserObject || mayBeNamedInBody(old))
+                                .isPresent();
                     default -> false;
                 })
                 && streamTables(catalog)
                         .flatMap(VirtualColumns::streamDependentColumns)
                         .findAny()
                         .isPresent();
+    }
+
+    /** Returns whether a body in a string may have a {@code regclass} literal of {@code relation}. Such a literal follows no rename. */
+    private boolean mayBeNamedInBody(RelationDefinition relation) {
+        return Streams.stream(Iterables.filter(context.getEnvironment().catalog().getRelations(), FunctionDefinition.class))
+                .filter(function -> function.findFixedNames().isEmpty())
+                .map(function -> function.bodySql().toLowerCase(Locale.ROOT))
+                .anyMatch(sql -> sql.contains("regclass") && sql.contains(relation.name().toLowerCase(Locale.ROOT)));
     }
 
     private boolean keepsName(UserObject object) {
@@ -214,9 +231,17 @@ record VirtualColumns(BindContext context) {
                     // results.
                     return oldValue.isPresent() != newValue.isPresent()
                             || (!oldValue.equals(newValue)
-                                    && !describeInputs(oldContext).equals(describeInputs(newContext)));
+                                    && (!describeInputs(oldContext).equals(describeInputs(newContext)) || losesLabel(oldContext, newCatalog)));
                 })
                 .toList();
+    }
+
+    /** Returns whether {@code newCatalog} lacks a label of an enum that the expression of {@code oldContext} names, and may cast a text to. */
+    private static boolean losesLabel(BindContext oldContext, SchemaCatalog newCatalog) {
+        return oldContext.getRelations().getNamedTypeIds().stream()
+                .anyMatch(id -> oldContext.getEnvironment().catalog().findRelation(id).orElse(null) instanceof TypeDefinition old
+                        && newCatalog.findRelation(id).orElse(null) instanceof TypeDefinition current
+                        && !current.hasLabelsOf(old));
     }
 
     /** Returns the parts of the catalog that determine the results of the expression that {@code valueContext} has bound. */
