@@ -10,9 +10,10 @@
 
 **Cost:** Such a partition cannot have rows from another source when its copy is requested.
 
-**Still open:** If the partitions are published separately, the rows that a new partition in Wharf has taken over get no update or delete from the publisher's default partition, without an error.
-`SubscriptionIntegrityTest.appliesChangesOfTheDefaultPartitionToRowsThatANewPartitionHasTakenOver` shows it, and is expected to fail.
-Two fixes were considered, and neither was built. Applying those changes to the whole partitioned table could delete local rows, another subscription's, or rows that a copy of the new partition has just restored.
+**Second fix:** If the partitions are published separately, the rows that a new partition in Wharf had taken over got no update or delete from the publisher's default partition, without an error.
+If the default partition lacks a changed row, `TableChanges` now looks for it in the partitions that the subscription does not have, and stops with 55000 if one has it.
+That costs one more lookup for each batch, only beside such partitions. The usual split stops too if Wharf's partition came first, until the operator empties it, as the refresh already required.
+Two other fixes were considered, and neither was built. Applying those changes to the whole partitioned table could delete local rows, another subscription's, or rows that a copy of the new partition has just restored.
 Refusing the partition would also refuse it after the publisher has moved its rows, unless Wharf asked the publisher during the DDL.
 
-**Test:** `SubscriptionIntegrityTest.copiesNoPartitionThatHasRowsOfTheDefaultPartition`.
+**Test:** `SubscriptionIntegrityTest.copiesNoPartitionThatHasRowsOfTheDefaultPartition` and `stopsAtAChangeOfARowThatANewPartitionHasTakenOver`.

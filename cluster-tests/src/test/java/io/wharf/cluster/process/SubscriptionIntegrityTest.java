@@ -964,16 +964,16 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
                 ALTER TABLE orders ATTACH PARTITION first FOR VALUES IN (1)""");
 
         assertThatThrownBy(() -> alterSubscription("REFRESH PUBLICATION")).hasMessageContaining("is not empty");
+        awaitError("has taken over a row");
 
         executeOnTarget("DELETE FROM first");
         alterSubscription("REFRESH PUBLICATION");
         awaitMarker();
-        awaitRowsWithoutError("TABLE orders");
+        awaitSameRows("TABLE orders");
     }
 
     @Test
-    @KnownIssue(isIntermittent = true, failurePattern = "rows of the new partition")
-    void appliesChangesOfTheDefaultPartitionToRowsThatANewPartitionHasTakenOver() throws Exception {
+    void stopsAtAChangeOfARowThatANewPartitionHasTakenOver() throws Exception {
         executeOnBoth("""
                 CREATE TABLE orders (id int, month int, state int, PRIMARY KEY (id, month)) PARTITION BY LIST (month);
                 CREATE TABLE other PARTITION OF orders DEFAULT; CREATE TABLE markers (id int)""");
@@ -984,12 +984,11 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         executeOnTarget("CREATE TABLE first PARTITION OF orders FOR VALUES IN (1)");
 
         executeOnSource("DELETE FROM orders WHERE id = 1; UPDATE orders SET state = 1");
-        awaitMarker();
+        awaitError("has taken over a row");
 
-        assertThat(readRows(target, "TABLE other")).containsExactly("3|2|1");
-        assertThat(readRows(target, "TABLE first"))
-                .as("rows of the new partition")
-                .containsExactly("2|1|1");
+        executeOnTarget("BEGIN; CREATE TEMP TABLE saved AS TABLE first; DROP TABLE first; INSERT INTO orders TABLE saved; COMMIT");
+        awaitMarker();
+        awaitSameRows("TABLE orders");
     }
 
     @Test

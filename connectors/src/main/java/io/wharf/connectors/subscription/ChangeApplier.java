@@ -87,8 +87,8 @@ record ChangeApplier(
         if (changes == null || !changes.getRelation().equals(relation)) {
             Optional.ofNullable(changes).ifPresent(TableChanges::applyChanges);
             applyOverlappingChanges(changesByOid, relation.oid());
-            changes = new TableChanges(
-                    session, publisher, relation, mapping.resolveTable(relation.oid(), relation.name()));
+            TableDefinition local = mapping.resolveTable(relation.oid(), relation.name());
+            changes = new TableChanges(session, publisher, relation, local, mapping.listUnsubscribedSiblings(local));
             changesByOid.put(relation.oid(), changes);
         }
         return changes;

@@ -27,6 +27,8 @@ final class TableChanges {
     private final LocalSession session;
     private final ChangeDecoder.Relation relation;
     private final TableDefinition local;
+    /** See {@link TableMapping#listUnsubscribedSiblings}. */
+    private final List<TableDefinition> unsubscribedSiblings;
     /** Empty if rows are identified by all their values. */
     private final List<Integer> keyIndexes;
 
@@ -53,10 +55,11 @@ final class TableChanges {
     private @Nullable TargetTable target;
 
     TableChanges(
-            LocalSession session, PublisherCatalog publisher, ChangeDecoder.Relation relation, TableDefinition local) {
+            LocalSession session, PublisherCatalog publisher, ChangeDecoder.Relation relation, TableDefinition local, List<TableDefinition> unsubscribedSiblings) {
         this.session = session;
         this.relation = relation;
         this.local = local;
+        this.unsubscribedSiblings = unsubscribedSiblings;
         this.isPartitioned = Suppliers.memoize(() -> publisher.isPartitioned(relation.oid()));
         this.keyIndexes = relation.keyIndexes().isEmpty()
                 ? findLocalKey(session.peekCatalog().getStorageTable(local), relation)
@@ -235,6 +238,7 @@ final class TableChanges {
             return;
         }
         TargetTable table = openTable();
+        rejectTakenOverRows(changes);
         List<List<@Nullable String>> newRows = new ArrayList<>(insertedRows.values());
         changes.stream()
                 .filter(change -> change.oldRow() == null)
@@ -294,6 +298,32 @@ final class TableChanges {
         deletedRows.clear();
         updatedRows.clear();
         insertedRows.clear();
+    }
+
+    /** Throws 55000 if a partition that was created in Wharf has a row that the pending changes would miss in this default partition. */
+    private void rejectTakenOverRows(List<KeylessChanges.Change> changes) {
+        if (unsubscribedSiblings.isEmpty()) {
+            return;
+        }
+        List<List<@Nullable String>> oldRows = new ArrayList<>(deletedRows);
+        updatedRows.values().forEach(update -> oldRows.add(update.oldRow()));
+        changes.forEach(change -> Optional.ofNullable(change.oldRow()).ifPresent(oldRows::add));
+        long[] rowCounts = openTable().countRows(keyIndexes, oldRows);
+        List<List<@Nullable String>> missingRows = IntStream.range(0, oldRows.size())
+                .filter(index -> rowCounts[index] == 0)
+                .mapToObj(oldRows::get)
+                .toList();
+        for (TableDefinition sibling : missingRows.isEmpty() ? List.<TableDefinition>of() : unsubscribedSiblings) {
+            if (Longs.max(new TargetTable(session, sibling, relation.columnNames()).countRows(keyIndexes, missingRows))
+                    > 0) {
+                throw new WharfException(
+                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                "partition %s has taken over a row that the publisher has changed in %s"
+                                        .formatted(TableName.of(sibling).formatSql(), TableName.of(local).formatSql()))
+                        .withHint(
+                                "If the publisher has that partition too, empty it in Wharf and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION. Otherwise return its rows to the default partition.");
+            }
+        }
     }
 
     private TargetTable openTable() {

@@ -1,5 +1,6 @@
 package io.wharf.connectors.subscription;
 
+import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -157,6 +158,21 @@ final class TableMapping {
                 oid,
                 _ -> listOverlappingTables(
                         Objects.requireNonNull(tablesByOid.get(oid)), tablesByOid.values(), session.peekCatalog()));
+    }
+
+    /** Returns the partitions that may have taken over rows of {@code local}, if that is a default partition, and that no published change reaches. */
+    List<TableDefinition> listUnsubscribedSiblings(TableDefinition local) {
+        if (!(local.variant() instanceof TableVariant.Partition partition)
+                || !partition.values().isEmpty()) {
+            return List.of();
+        }
+        Set<Long> subscribedIds =
+                tablesByOid.values().stream().map(Subscription.Table::localId).collect(Collectors.toSet());
+        return subscribedIds.contains(partition.parentId())
+                ? List.of()
+                : session.peekCatalog().listPartitions(partition.parentId()).stream()
+                        .filter(sibling -> !subscribedIds.contains(sibling.id()))
+                        .toList();
     }
 
     /** Returns the local table of the publisher's table {@code oid}, which had {@code publishedName} at the time of a change. */
