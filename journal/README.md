@@ -50,6 +50,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Distributed writes](distributed-writes.md)
 - [Upserts with repeated keys](upsert-order.md)
 - [Write conflicts without locks](write-conflicts.md)
+- [One write plan and one loop for reruns: not built](write-reruns.md)
 - [Catching up whole transactions](transaction-catch-up.md)
 - [Explicit locks](explicit-locks.md)
 

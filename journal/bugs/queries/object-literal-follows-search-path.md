@@ -14,6 +14,8 @@ the defaults and checks of tables and domains in the same commit. `pg_depend` li
 The default of a function's parameter, and a restored or cloned past definition, kept the former name, and so yielded the OID of a table that had taken it. A rename now edits parameter defaults too, and `PastReferences`
 gives each literal the current name of the table that it named at the past version.
 
+A literal in parentheses, as in `('t')::regclass`, follows too. `RelationRenaming` counts the parentheses before it that are not those of a call.
+
 **Cost.** Definitions of earlier releases keep their unqualified names until they are created again. Such a rename is DDL on the edited tables too. The literal still holds a name: a
 definition that commits concurrently with the rename keeps the former name.
 
@@ -26,6 +28,6 @@ has been attempted, and their tests are expected to fail:
 
 - A definition commits concurrently with the rename, in either order. The commit has no precondition on the table of a literal, and the owner does not parse the texts. A concurrent [drop](table-swap-breaks-regclass-literal.md) has no
   precondition either. `PlannerKnownIssuesTest.regclassLiteralFollowsAConcurrentRename`.
-- The literal is in parentheses, as in `('t')::regclass`, which `RelationRenaming` does not recognize. `PlannerKnownIssuesTest.regclassLiteralInParenthesesFollowsItsTable`.
+  The known dependents of a precondition could list the users of a literal, as they list [the callers of a function](virtual-column-added-during-replacement.md). The owner would then search all defaults and checks for each altered table, unless the catalog indexes them.
 - A domain's check or default names a table that has a column of that domain. `pg_dump` reports a dependency loop, and the restore creates neither. It also failed in b697452f, which created each domain before the
   tables. PostgreSQL's dump adds such a check after the table, but `ADD CONSTRAINT` on a domain in use is 0A000 here. `DumpTest.domainCheckNamesATableOfThatDomain`.

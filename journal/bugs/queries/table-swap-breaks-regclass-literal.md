@@ -13,5 +13,7 @@ whoever owns it. `pg_depend` now lists the literals of parameter defaults too, s
 
 **Test.** `LiteralCascadesTest`, `PlannerKnownIssuesTest.regclassLiteralOfADefaultPreventsTheDropOfItsTable` and `DumpTest.regclassLiteralOfAParameterDefaultIsRestoredAfterItsTable`.
 
-**Open.** `CASCADE` keeps a generated column or function whose expression or parameter default has the literal, so its next use is 42P01. Dropping the function was not tried: a table's default that calls it would then prevent the drop, even with `CASCADE`.
-`PlannerKnownIssuesTest.cascadeDropsAFunctionWhoseParameterDefaultNamesTheTable` is expected to fail.
+`CASCADE` drops a function whose parameter default has the literal, as it drops one whose `RETURN` body reads the table (`PlannerKnownIssuesTest.cascadeDropsAFunctionWhoseParameterDefaultNamesTheTable`).
+A table's default that calls the function then prevents the drop.
+
+**Open.** `CASCADE` keeps a generated column whose expression has the literal, so its next use is 42P01.

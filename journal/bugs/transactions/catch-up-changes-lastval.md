@@ -22,7 +22,9 @@ first discards its statement's changes, except those of the source rows that it 
 one row remains or the source is ordered, the statement now runs again whole. The client cannot have seen its values, because a sent row count must repeat.
 This applies to writes of up to 10,000 rows until one run is slow, so it costs at most one slow run.
 
-**Still open.** Other writes, and a catch-up that keeps the row count, as when a `MERGE` updates a row that it first inserted. A complete run changes all ids, so a block that has read one would get 40001,
+A `MERGE` that updates a row which it first inserted keeps its row count. So if only its inserts take values, the rule counts those: its rows minus the row versions that it deletes.
+
+**Still open.** Other writes. A complete run changes all ids, so a block that has read one would get 40001,
 as in the [failed attempt for large writes](catch-up-reorders-serial-values.md). The values cannot be corrected without a run, because the rows do not record which call produced them.
 
-**Test.** `SequenceRerunTest`. `SequenceKnownIssuesTest.lastvalIsThatOfAStoredRowAfterACatchUpTurnsAnInsertIntoAnUpdate` is expected to fail.
+**Test.** `SequenceRerunTest` and `SequenceKnownIssuesTest.lastvalIsThatOfAStoredRowAfterACatchUpTurnsAnInsertIntoAnUpdate`.

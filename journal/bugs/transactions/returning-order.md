@@ -16,10 +16,13 @@ move below the numbering, where they still reach indexes and guard the call. A j
 
 **Cost.** The source is numbered on one thread. A catch-up that returns a further key runs the statement again whole.
 
-**Still open.** A model-run tester of transactions found that a recomputed row keeps its number although its sort key has changed. The rows and the stored data are correct, but their order is that of the first run.
+**Sort keys.** A model-run tester of transactions found that a recomputed row keeps its number although its sort key has changed. The rows and the stored data are correct, but their order is that of the first run.
 
 **Failed attempt.** A catch-up ran the statement again whole if any source table had changed, unless the source was sorted by the target's primary key or took its keys from an unchanged list.
 A model-run tester of foreign keys showed that an upsert or `MERGE` of 60,000 rows with `RETURNING` then got 40001 beside ingest in 12 of 12 runs, even if its order was undefined or could not change.
 That is worse than the bug, so it was reverted. An exact fix must keep the sort key of each returned row.
 
-**Test.** `ReturningOrderTest`, where `ingestIntoTheSourceCausesNoCompleteRerun` fails with that attempt. `SharedDataTest.returningFollowsASortKeyThatACatchUpChanges` is expected to fail.
+**Partial fix.** A write of up to 10,000 rows whose sort reads a table runs again whole if a recomputation yields a change, until one run is slow. So it costs at most one slow run.
+That does not apply once the result is sent, or in a block if the write generates values, which a later statement may have read. The other writes are **still open**.
+
+**Test.** `ReturningOrderTest`, where `ingestIntoTheSourceCausesNoCompleteRerun` fails with that attempt. `SharedDataTest.returningFollowsASortKeyThatACatchUpChanges` covers the partial fix.

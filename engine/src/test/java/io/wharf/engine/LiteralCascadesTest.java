@@ -126,8 +126,9 @@ class LiteralCascadesTest extends EngineTestBase {
         assertThat(local.queryValue(
                         "INSERT INTO pier_changes DEFAULT VALUES RETURNING grouped = 'former_piers'::regclass::bigint"))
                 .isEqualTo("true");
-        assertThat(local.queryValue(
-                        "SELECT grouped = 'former_piers'::regclass::bigint, computed = 'piers'::regclass::bigint FROM pier_oids"))
+        assertThat(
+                        local.queryValue(
+                                "SELECT grouped = 'former_piers'::regclass::bigint, computed = 'piers'::regclass::bigint FROM pier_oids"))
                 .isEqualTo("true|true");
     }
 }

@@ -986,7 +986,8 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
         executeOnSource("DELETE FROM orders WHERE id = 1; UPDATE orders SET state = 1");
         awaitError("has taken over a row");
 
-        executeOnTarget("BEGIN; CREATE TEMP TABLE saved AS TABLE first; DROP TABLE first; INSERT INTO orders TABLE saved; COMMIT");
+        executeOnTarget(
+                "BEGIN; CREATE TEMP TABLE saved AS TABLE first; DROP TABLE first; INSERT INTO orders TABLE saved; COMMIT");
         awaitMarker();
         awaitSameRows("TABLE orders");
     }

@@ -55,7 +55,11 @@ final class TableChanges {
     private @Nullable TargetTable target;
 
     TableChanges(
-            LocalSession session, PublisherCatalog publisher, ChangeDecoder.Relation relation, TableDefinition local, List<TableDefinition> unsubscribedSiblings) {
+            LocalSession session,
+            PublisherCatalog publisher,
+            ChangeDecoder.Relation relation,
+            TableDefinition local,
+            List<TableDefinition> unsubscribedSiblings) {
         this.session = session;
         this.relation = relation;
         this.local = local;
@@ -319,7 +323,9 @@ final class TableChanges {
                 throw new WharfException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                                 "partition %s has taken over a row that the publisher has changed in %s"
-                                        .formatted(TableName.of(sibling).formatSql(), TableName.of(local).formatSql()))
+                                        .formatted(
+                                                TableName.of(sibling).formatSql(),
+                                                TableName.of(local).formatSql()))
                         .withHint(
                                 "If the publisher has that partition too, empty it in Wharf and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION. Otherwise return its rows to the default partition.");
             }

@@ -1,6 +1,5 @@
 package io.wharf.connectors.subscription;
 
-import java.util.stream.Collectors;
 import com.google.common.collect.Maps;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Pairs each table of the publisher with one local table, by their ids. Names only tell that one side has replaced or renamed its table. */
 final class TableMapping {

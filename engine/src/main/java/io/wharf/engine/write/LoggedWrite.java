@@ -1,6 +1,5 @@
 package io.wharf.engine.write;
 
-import io.wharf.sql.plan.Plan;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -14,6 +13,7 @@ import io.wharf.executor.merge.SequenceCalls;
 import io.wharf.optimizer.rewrite.SourceOrder;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.encoding.RowIdSet;

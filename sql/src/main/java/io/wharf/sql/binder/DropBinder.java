@@ -1,6 +1,5 @@
 package io.wharf.sql.binder;
 
-import java.util.stream.Stream;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.FunctionDefinition;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Binds DROP and TRUNCATE. */
 final class DropBinder {
@@ -77,7 +77,9 @@ final class DropBinder {
         for (int index = 0; index < closure.size(); index++) {
             RelationDefinition source = closure.get(index);
             catalog.getRelations().stream()
-                    .filter(relation -> (dependsOn(relation, source) || relations.usesSequenceOf(relation, source.id()) || namesInParameterDefault(catalog, relation, source))
+                    .filter(relation -> (dependsOn(relation, source)
+                                    || relations.usesSequenceOf(relation, source.id())
+                                    || namesInParameterDefault(catalog, relation, source))
                             && !closure.contains(relation))
                     .sorted(Comparator.comparing(RelationDefinition::name))
                     .toList()

@@ -1,7 +1,5 @@
 package io.wharf.sql.binder;
 
-import io.wharf.data.RelationDefinition;
-import java.util.Locale;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.wharf.common.SqlState;
@@ -9,6 +7,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.FunctionDefinition;
 import io.wharf.data.ObjectReferences;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
@@ -19,6 +18,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -67,7 +67,8 @@ record VirtualColumns(BindContext context) {
                         !(object instanceof TypeDefinition type && type.base() != null && keepsName(type));
                     case SchemaChange.AlterRelation(RelationDefinition relation) ->
                         catalog.findRelation(relation.id())
-                                .filter(old -> !TableLiterals.formatLiteral(old).equals(TableLiterals.formatLiteral(relation)))
+                                .filter(old ->
+                                        !TableLiterals.formatLiteral(old).equals(TableLiterals.formatLiteral(relation)))
                                 .filter(this::mayBeNamedInBody)
                                 .isPresent();
                     case SchemaChange.DropRelation(long id) ->
@@ -84,10 +85,12 @@ record VirtualColumns(BindContext context) {
 
     /** Returns whether a body in a string may have a {@code regclass} literal of {@code relation}. Such a literal follows no rename. */
     private boolean mayBeNamedInBody(RelationDefinition relation) {
-        return Streams.stream(Iterables.filter(context.getEnvironment().catalog().getRelations(), FunctionDefinition.class))
+        return Streams.stream(
+                        Iterables.filter(context.getEnvironment().catalog().getRelations(), FunctionDefinition.class))
                 .filter(function -> function.findFixedNames().isEmpty())
                 .map(function -> function.bodySql().toLowerCase(Locale.ROOT))
-                .anyMatch(sql -> sql.contains("regclass") && sql.contains(relation.name().toLowerCase(Locale.ROOT)));
+                .anyMatch(sql ->
+                        sql.contains("regclass") && sql.contains(relation.name().toLowerCase(Locale.ROOT)));
     }
 
     private boolean keepsName(UserObject object) {
@@ -231,7 +234,8 @@ record VirtualColumns(BindContext context) {
                     // results.
                     return oldValue.isPresent() != newValue.isPresent()
                             || (!oldValue.equals(newValue)
-                                    && (!describeInputs(oldContext).equals(describeInputs(newContext)) || losesLabel(oldContext, newCatalog)));
+                                    && (!describeInputs(oldContext).equals(describeInputs(newContext))
+                                            || losesLabel(oldContext, newCatalog)));
                 })
                 .toList();
     }
@@ -239,9 +243,11 @@ record VirtualColumns(BindContext context) {
     /** Returns whether {@code newCatalog} lacks a label of an enum that the expression of {@code oldContext} names, and may cast a text to. */
     private static boolean losesLabel(BindContext oldContext, SchemaCatalog newCatalog) {
         return oldContext.getRelations().getNamedTypeIds().stream()
-                .anyMatch(id -> oldContext.getEnvironment().catalog().findRelation(id).orElse(null) instanceof TypeDefinition old
-                        && newCatalog.findRelation(id).orElse(null) instanceof TypeDefinition current
-                        && !current.hasLabelsOf(old));
+                .anyMatch(id ->
+                        oldContext.getEnvironment().catalog().findRelation(id).orElse(null)
+                                        instanceof TypeDefinition old
+                                && newCatalog.findRelation(id).orElse(null) instanceof TypeDefinition current
+                                && !current.hasLabelsOf(old));
     }
 
     /** Returns the parts of the catalog that determine the results of the expression that {@code valueContext} has bound. */
