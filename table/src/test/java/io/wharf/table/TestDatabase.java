@@ -49,11 +49,11 @@ public final class TestDatabase implements AutoCloseable {
         this(new InMemoryObjectStore(), new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 40, 3, 70));
     }
 
-    TestDatabase(ObjectStore store, TableStorage.Options options) {
+    public TestDatabase(ObjectStore store, TableStorage.Options options) {
         this(store, options, ClusterFormat.createLatest());
     }
 
-    TestDatabase(ObjectStore store, TableStorage.Options options, ClusterFormat format) {
+    public TestDatabase(ObjectStore store, TableStorage.Options options, ClusterFormat format) {
         this.store = store;
         duckDb = DuckDbInstance.open(new DuckDbSettings(
                 1, 8L << 30, options.directory().resolve("spill"), List.of(options.directory()), false));

@@ -9,17 +9,25 @@ import org.jspecify.annotations.Nullable;
 /** The decoded nodes of stored parts that are used most. Thread-safe. */
 final class NodeCache {
     /** Object keys are never reused, so the process needs only one. */
-    static final NodeCache SHARED = new NodeCache();
+    static final NodeCache SHARED = createShared();
 
     private record Key(String objectKey, long offset) {}
 
-    private final Cache<Key, Node> nodes = MemoryPool.HEAP.registerCache(
-            MemoryUse.COLUMN_CACHE,
-            Caffeine.newBuilder()
-                    .executor(Runnable::run)
-                    .maximumWeight(MemoryUse.COLUMN_CACHE.getLimitBytes() / 4)
-                    .<Key, Node>weigher((_, node) -> node.estimateHeapBytes())
-                    .build());
+    private final Cache<Key, Node> nodes;
+
+    NodeCache(long capacityBytes) {
+        nodes = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(capacityBytes)
+                .<Key, Node>weigher((_, node) -> node.estimateHeapBytes())
+                .build();
+    }
+
+    private static NodeCache createShared() {
+        NodeCache cache = new NodeCache(MemoryUse.COLUMN_CACHE.getLimitBytes() / 4);
+        MemoryPool.HEAP.registerCache(MemoryUse.COLUMN_CACHE, cache.nodes);
+        return cache;
+    }
 
     @Nullable
     Node findNode(Part part, Node.Reference reference) {
