@@ -81,6 +81,9 @@ final class CellBuilder {
         /** What a query reads without this bucket's totals, in rows of totals. */
         double cost;
 
+        long entryCount;
+
+
         /** The totals of the cells in the bucket that may not be written yet. They share a page, since a query reads them together. */
         final List<CellTotals> unwritten = new ArrayList<>();
     }
@@ -90,7 +93,11 @@ final class CellBuilder {
         final int firstOrdinal;
         final OpenTotals[] groupings;
 
+        /** For each grouping, whether the bucket has no totals of its own, and adds to those of its parent. */
+        final boolean[] isShared;
+
         OpenBucket(int level, int firstOrdinal, OpenTotals[] groupings) {
+            isShared = new boolean[groupings.length];
             this.level = level;
             this.firstOrdinal = firstOrdinal;
             this.groupings = groupings;
@@ -213,12 +220,24 @@ final class CellBuilder {
     }
 
     private OpenBucket openBucket(int level, int firstOrdinal) {
-        OpenTotals[] groupings = new OpenTotals[mappings.size()];
-        for (int grouping = 0; grouping < groupings.length; grouping++) {
-            groupings[grouping] = new OpenTotals();
-            groupings[grouping].totals = createTotals(layout.getGroupings().get(grouping));
+        OpenBucket bucket = new OpenBucket(level, firstOrdinal, new OpenTotals[mappings.size()]);
+        for (int grouping = 0; grouping < mappings.size(); grouping++) {
+            if (!stack.isEmpty() && hasTooManyGroups(stack.getLast().groupings[grouping])) {
+                bucket.groupings[grouping] = stack.getLast().groupings[grouping];
+                bucket.isShared[grouping] = true;
+            } else {
+                bucket.groupings[grouping] = new OpenTotals();
+                bucket.groupings[grouping].totals = createTotals(layout.getGroupings().get(grouping));
+            }
         }
-        return new OpenBucket(level, firstOrdinal, groupings);
+        return bucket;
+    }
+
+    /** If a bucket has too many groups so far, its next child probably has too, and computing the child's totals would be wasted. */
+    private boolean hasTooManyGroups(OpenTotals open) {
+        return open.totals != null
+                && open.totals.getGroupCount() > 2 * MAX_FEW_GROUPS
+                && open.entryCount < (long) options.entriesPerTotal() * open.totals.getGroupCount();
     }
 
     private void addPiece(SignedRows entries, int start, int end) {
@@ -227,7 +246,8 @@ final class CellBuilder {
             if (open.totals != null) {
                 open.totals.addEntries(
                         entries.rows()::getColumn, entries.counts(), rows, new int[rows.length], rows.length);
-                open.cost += (double) rows.length * MIN_REDUCTION / options.entriesPerTotal();
+                open.entryCount += rows.length;
+ open.cost += (double) rows.length * MIN_REDUCTION / options.entriesPerTotal();
                 limitSize(open);
             }
         }
@@ -258,6 +278,7 @@ final class CellBuilder {
                         stored));
             }
             for (int grouping = 0; grouping < stored.length; grouping++) {
+                if (bucket.isShared[grouping]) { continue; }
                 OpenTotals open = bucket.groupings[grouping];
                 CellTotals totals = stored[grouping];
                 writeTotals(grouping, open.unwritten, options.totalsPageRowCount());
@@ -290,7 +311,7 @@ final class CellBuilder {
         int minGroupCount = Integer.MAX_VALUE;
         for (int grouping = 1; grouping < bucket.groupings.length; grouping++) {
             OpenTotals open = bucket.groupings[grouping];
-            if (open.totals != null) {
+            if (open.totals != null && !bucket.isShared[grouping]) {
                 int groupCount = open.totals.getGroupCount();
                 minGroupCount = Math.min(minGroupCount, groupCount);
                 if (open.cost >= (isWholePart ? 1 : MIN_REDUCTION) * groupCount) {
@@ -303,8 +324,8 @@ final class CellBuilder {
         @Nullable CellTotals[] stored = new CellTotals[bucket.groupings.length];
         for (int grouping = 0; grouping < stored.length; grouping++) {
             OpenTotals open = bucket.groupings[grouping];
-            Totals totals = open.totals;
-            if (totals != null && (grouping == 0 ? storesUngrouped : totals.getGroupCount() <= maxGroupCount)) {
+            Totals totals = bucket.isShared[grouping] ? null : open.totals;
+ if (totals != null && (grouping == 0 ? storesUngrouped : totals.getGroupCount() <= maxGroupCount)) {
                 stored[grouping] = new CellTotals(totals.buildBatch());
                 open.cost = totals.getGroupCount();
             }
@@ -320,6 +341,7 @@ final class CellBuilder {
         RowBatch rows = stored != null && stored.rows != null ? stored.rows : child.totals.buildBatch();
         parent.totals.addTotals(rows::getColumn, mappings.get(grouping), 0, rows.rowCount(), 0, rows, 0);
         parent.cost += child.cost;
+ parent.entryCount += child.entryCount;
         limitSize(parent);
     }
 

@@ -15,9 +15,6 @@ final class EntryMerge implements EntrySource {
     private static final int MIN_RUN_LEAF_COUNT = 8;
     private static final int MAX_RUN_LEAF_COUNT = 128;
 
-    /** The entries of a batch from one run, at most, so that the batch stays in the processor's cache. */
-    private static final int MAX_STEP_ENTRY_COUNT = 4096;
-
     private static final class Input {
         final RunCursor cursor;
 
@@ -82,10 +79,9 @@ final class EntryMerge implements EntrySource {
         int boundRow = 0;
         for (Input input : inputs) {
             Entries.Slice block = Objects.requireNonNull(input.block);
-            int count = Math.min(block.end() - block.start(), MAX_STEP_ENTRY_COUNT);
-            int row = isDescending ? block.end() - count : block.start() + count - 1;
+            int row = isDescending ? block.start() : block.end() - 1;
             RowBatch rows = block.entries().rows();
-            if ((!input.cursor.isExhausted() || count < block.end() - block.start())
+            if (!input.cursor.isExhausted()
                     && (boundRows == null || compareInOrder(rows, row, boundRows, boundRow) < 0)) {
                 boundRows = rows;
                 boundRow = row;

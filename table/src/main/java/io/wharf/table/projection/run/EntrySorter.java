@@ -4,11 +4,18 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.projection.SignedRows;
 import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 
 /** Sorts entries, adds the counts of equal ones, and drops zeros. It is a natural merge sort, so it also merges sorted slices. */
 final class EntrySorter {
+    private static final int RADIX_BITS = 9;
+
+    /** More than the slices of a merge. */
+    private static final int MIN_RADIX_RUN_COUNT = 128;
+
     private final RunLayout layout;
     private final RowBatch rows;
 
@@ -77,15 +84,45 @@ final class EntrySorter {
         int[] order = Indexes.createRange(0, rowCount);
         int[] buffer = new int[rowCount];
         int[] runStarts = new int[rowCount + 1];
-        int runCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            if (row == 0 || compareRows(row - 1, row) > 0) {
-                runStarts[runCount++] = row;
-            }
+        int runCount = findRuns(order, runStarts);
+        if (hasIntegerKeys && layout.getPrefixCount() == 1 && runCount > MIN_RADIX_RUN_COUNT) {
+            sortByPrefix(order, buffer);
+            runCount = findRuns(order, runStarts);
         }
-        runStarts[runCount] = rowCount;
         mergeRuns(order, buffer, runStarts, 0, runCount);
         return order;
+    }
+
+    /** Stores the starts of the ascending runs of {@code order} and the end of the last, and returns their number. */
+    private int findRuns(int[] order, int[] runStarts) {
+        int runCount = 0;
+        for (int index = 0; index < order.length; index++) {
+            if (index == 0 || compareRows(order[index - 1], order[index]) > 0) {
+                runStarts[runCount++] = index;
+            }
+        }
+        runStarts[runCount] = order.length;
+        return runCount;
+    }
+
+    /** A stable radix sort. Rows mostly arrive in the order of their times, so it leaves little to merge. */
+    private void sortByPrefix(int[] order, int[] buffer) {
+        LongSummaryStatistics bounds = Arrays.stream(prefixes, 0, order.length).summaryStatistics();
+        long minimum = bounds.getMin();
+        int mask = (1 << RADIX_BITS) - 1;
+        for (int shift = 0; shift < BitPacking.computeWidth(bounds.getMax() - minimum); shift += RADIX_BITS) {
+            int[] positions = new int[mask + 2];
+            for (int row = 0; row < order.length; row++) {
+                positions[((int) ((prefixes[row] - minimum) >>> shift) & mask) + 1]++;
+            }
+            for (int digit = 0; digit < mask; digit++) {
+                positions[digit + 1] += positions[digit];
+            }
+            for (int row : order) {
+                buffer[positions[(int) ((prefixes[row] - minimum) >>> shift) & mask]++] = row;
+            }
+            System.arraycopy(buffer, 0, order, 0, order.length);
+        }
     }
 
     /** Splits at the run that starts nearest to the middle row, so that a long run takes part in few merges. */
@@ -100,10 +137,10 @@ final class EntrySorter {
         mergeRuns(order, buffer, runStarts, firstRun, middleRun);
         mergeRuns(order, buffer, runStarts, middleRun, endRun);
         int middle = runStarts[middleRun];
-        System.arraycopy(order, start, buffer, start, middle - start);
-        int left = start;
+        int left = Entries.findFirst(start, middle, index -> compareRows(order[index], order[middle]) > 0);
+        System.arraycopy(order, left, buffer, left, middle - left);
         int right = middle;
-        int position = start;
+        int position = left;
         while (left < middle && right < end) {
             order[position++] = compareRows(buffer[left], order[right]) <= 0 ? buffer[left++] : order[right++];
         }

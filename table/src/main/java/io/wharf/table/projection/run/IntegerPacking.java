@@ -14,11 +14,15 @@ final class IntegerPacking {
     private static final int MAX_PACKED_WIDTH = 57;
 
     /** The index of an exception, and the unused bits of its last byte. */
-    private static final int EXCEPTION_BITS = 14;
+    private static final int EXCEPTION_BITS = 16;
 
-    private final int[] distanceHistogram = new int[Long.SIZE + 1];
-    private final int[] deltaHistogram = new int[Long.SIZE + 1];
+    /** The width is chosen from a sample. */
+    private static final int MAX_SAMPLE_COUNT = 64;
+
+    private final int[] distanceHistogram = new int[Long.SIZE + 2];
+    private final int[] deltaHistogram = new int[Long.SIZE + 2];
     private long[] residuals = new long[0];
+    private int[] exceptionIndexes = new int[0];
 
     private record Choice(int width, long bitCount) {}
 
@@ -37,28 +41,34 @@ final class IntegerPacking {
         }
         if (residuals.length < count) {
             residuals = new long[count];
-        }
-        Arrays.fill(distanceHistogram, 0);
-        Arrays.fill(deltaHistogram, 0);
-        long previous = values[start];
-        for (int index = 0; index < count; index++) {
-            long value = values[start + index];
-            residuals[index] = value - previous;
-            distanceHistogram[BitPacking.computeWidth(value - minimum)]++;
-            deltaHistogram[BitPacking.computeWidth(value - previous)]++;
-            previous = value;
+            exceptionIndexes = new int[count];
         }
         int rangeWidth = BitPacking.computeWidth(maximum - minimum);
-        Choice distances = chooseWidth(distanceHistogram, count, rangeWidth);
-        Choice deltas = chooseWidth(deltaHistogram, count, rangeWidth);
-        if (deltas.bitCount < distances.bitCount) {
-            writeResiduals(DELTA_FLAG, deltas.width, values[start], count, deltaHistogram, writer);
-            return;
+        Arrays.fill(distanceHistogram, 0, rangeWidth + 2, 0);
+        Arrays.fill(deltaHistogram, 0, rangeWidth + 2, 0);
+        int sampleCount = 0;
+        for (int index = start + 1; index < start + count; index += 1 + count / MAX_SAMPLE_COUNT) {
+            long delta = values[index] - values[index - 1];
+            distanceHistogram[BitPacking.computeWidth(values[index] - minimum)]++;
+            // A negative delta is always an exception, and its magnitude is within the range.
+            deltaHistogram[Math.min(rangeWidth + 1, BitPacking.computeWidth(delta))]++;
+            sampleCount++;
         }
-        for (int index = 0; index < count; index++) {
-            residuals[index] = values[start + index] - minimum;
+        Choice distances = chooseWidth(distanceHistogram, sampleCount, rangeWidth);
+        Choice deltas = chooseWidth(deltaHistogram, sampleCount, rangeWidth);
+        // Deltas take longer to decode.
+        if (deltas.bitCount + sampleCount / 2 < distances.bitCount) {
+            residuals[0] = 0;
+            for (int index = 1; index < count; index++) {
+                residuals[index] = values[start + index] - values[start + index - 1];
+            }
+            writeResiduals(DELTA_FLAG, deltas.width, values[start], count, writer);
+        } else {
+            for (int index = 0; index < count; index++) {
+                residuals[index] = values[start + index] - minimum;
+            }
+            writeResiduals(0, distances.width, minimum, count, writer);
         }
-        writeResiduals(0, distances.width, minimum, count, distanceHistogram, writer);
     }
 
     /** The reader's buffer has an array, with {@link BitPacking#PADDING_BYTES} after the values. */
@@ -93,37 +103,33 @@ final class IntegerPacking {
         int bestWidth = Long.SIZE;
         long bestBitCount = (long) count * Long.SIZE;
         long exceptionBitCount = 0;
-        for (int width = Long.SIZE; width >= 0 && exceptionBitCount < bestBitCount; width--) {
+        for (int width = rangeWidth; width >= 0 && exceptionBitCount < bestBitCount; width--) {
+            exceptionBitCount += (long) histogram[width + 1] * (width * 8 / 7 + EXCEPTION_BITS);
             long bitCount = (long) count * width + exceptionBitCount;
             if (width <= MAX_PACKED_WIDTH && bitCount < bestBitCount) {
                 bestWidth = width;
                 bestBitCount = bitCount;
             }
-            // A negative delta has all 64 bits, but its magnitude is within the range.
-            exceptionBitCount += (long) histogram[width] * (Math.min(width, rangeWidth) * 8 / 7 + EXCEPTION_BITS);
         }
         return new Choice(bestWidth, bestBitCount);
     }
 
-    private void writeResiduals(int flag, int width, long base, int count, int[] histogram, ByteWriter writer) {
+    private void writeResiduals(int flag, int width, long base, int count, ByteWriter writer) {
         writer.writeByte(flag | width);
         writer.writeSignedVarint(base);
         if (width > 0) {
             BitPacking.packValues(residuals, 0, count, width, count, writer);
         }
         int exceptionCount = 0;
-        for (int greaterWidth = width + 1; greaterWidth <= Long.SIZE; greaterWidth++) {
-            exceptionCount += histogram[greaterWidth];
+        for (int index = 0; width < Long.SIZE && index < count; index++) {
+            if (residuals[index] >>> width != 0) {
+                exceptionIndexes[exceptionCount++] = index;
+            }
         }
         writer.writeVarint(exceptionCount);
-        int previousIndex = 0;
-        for (int index = 0; exceptionCount > 0; index++) {
-            if (residuals[index] >>> width != 0) {
-                writer.writeVarint(index - previousIndex);
-                writer.writeSignedVarint(residuals[index]);
-                previousIndex = index;
-                exceptionCount--;
-            }
+        for (int exception = 0; exception < exceptionCount; exception++) {
+            writer.writeVarint(exceptionIndexes[exception] - (exception == 0 ? 0 : exceptionIndexes[exception - 1]));
+            writer.writeSignedVarint(residuals[exceptionIndexes[exception]]);
         }
     }
 }

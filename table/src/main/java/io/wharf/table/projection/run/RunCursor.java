@@ -13,6 +13,9 @@ final class RunCursor {
     /** An unloaded node takes this share of a window, so that several are loaded together. */
     private static final int NODES_PER_WINDOW = 16;
 
+    /** Keeps the decoded blocks of a merge in the processor's cache. */
+    private static final int MAX_BLOCK_LEAF_COUNT = 8;
+
     private static final class Item {
         final KeyRange range;
         final Part part;
@@ -94,7 +97,7 @@ final class RunCursor {
     /** Returns the selected entries of the next loaded leaves, in ascending order. */
     SignedRows takeBlock() {
         List<Entries.Slice> slices = new ArrayList<>();
-        for (int leafCount = 0; leafCount < window && hasLoadedBlock(); leafCount++) {
+        for (int leafCount = 0; leafCount < Math.min(window, MAX_BLOCK_LEAF_COUNT) && hasLoadedBlock(); leafCount++) {
             slices.add(selectEntries(items.removeFirst()));
         }
         window = Math.min(2 * window, maxWindow);

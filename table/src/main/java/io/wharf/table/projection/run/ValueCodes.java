@@ -1,25 +1,33 @@
 package io.wharf.table.projection.run;
 
+import com.google.common.hash.Hashing;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.VectorBuilder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct representations of the values of one type, from 0. NULL is a value. One thread uses it. */
 final class ValueCodes {
+    /** A string of up to this many bytes is identified by two words, which also hold its length. */
+    private static final int MAX_SHORT_BYTES = 2 * Long.BYTES - 1;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private final VectorBuilder values;
     private final Map<Object, Integer> objectCodes = new TreeMap<>(ValueOrder::compareExactly);
     private int nullCode = -1;
 
-    /** A hash table of byte strings, and their codes at the same indexes. */
-    private byte[] @Nullable [] strings = new byte[32][];
+    /** A hash table of byte strings. Each slot is a code plus one, or 0. */
+    private int[] slots = new int[64];
 
-    private int[] stringCodes = new int[32];
+    /** For each code, the two words that {@link #findStringCodes} makes of its string. */
+    private long[] words = new long[32];
 
     ValueCodes(SqlType type) {
         values = new VectorBuilder(type, 8);
@@ -40,66 +48,107 @@ final class ValueCodes {
 
     /** Returns the codes of the values at the first {@code rowCount} of {@code rows}, and numbers the new ones. */
     long[] findCodes(ColumnVector column, int[] rows, int rowCount) {
+        if (column instanceof BytesVector strings) {
+            return findStringCodes(strings, rows, rowCount);
+        }
         long[] codes = new long[rowCount];
         for (int index = 0; index < rowCount; index++) {
-            int row = rows[index];
-            int code;
-            if (column.isNull(row)) {
-                nullCode = nullCode < 0 ? getSize() : nullCode;
-                code = nullCode;
-            } else if (column instanceof BytesVector bytes) {
-                code = findStringCode(bytes.getBytes(), bytes.getOffsets()[row], bytes.getOffsets()[row + 1]);
-            } else {
-                code = objectCodes.computeIfAbsent(Objects.requireNonNull(column.getValue(row)), _ -> getSize());
-            }
-            if (code == getSize()) {
-                values.appendFrom(column, row);
-            }
-            codes[index] = code;
+            Object value = column.getValue(rows[index]);
+            codes[index] = value == null ? findNullCode() : objectCodes.computeIfAbsent(value, this::addObject);
         }
         return codes;
     }
 
-    private int findStringCode(byte[] bytes, int start, int end) {
-        int slot = findSlot(bytes, start, end);
-        if (strings[slot] != null) {
-            return stringCodes[slot];
+    private int findNullCode() {
+        if (nullCode < 0) {
+            nullCode = getSize();
+            values.appendNull();
         }
-        strings[slot] = Arrays.copyOfRange(bytes, start, end);
-        stringCodes[slot] = getSize();
-        if (getSize() * 3 > strings.length) {
-            growTable();
-        }
-        return getSize();
+        return nullCode;
     }
 
-    private int findSlot(byte[] bytes, int start, int end) {
-        int hash = 0;
-        for (int index = start; index < end; index++) {
-            hash = 31 * hash + bytes[index];
-        }
-        int mask = strings.length - 1;
-        int slot = (hash * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
-        for (byte[] string = strings[slot];
-                string != null && !Arrays.equals(string, 0, string.length, bytes, start, end);
-                string = strings[slot]) {
-            slot = (slot + 1) & mask;
-        }
-        return slot;
+    private int addObject(Object value) {
+        values.appendValue(value);
+        return getSize() - 1;
     }
 
-    private void growTable() {
-        byte[] @Nullable [] oldStrings = strings;
-        int[] oldCodes = stringCodes;
-        strings = new byte[oldStrings.length * 4][];
-        stringCodes = new int[strings.length];
-        for (int oldSlot = 0; oldSlot < oldStrings.length; oldSlot++) {
-            byte[] string = oldStrings[oldSlot];
-            if (string != null) {
-                int slot = findSlot(string, 0, string.length);
-                strings[slot] = string;
-                stringCodes[slot] = oldCodes[oldSlot];
+    private long[] findStringCodes(BytesVector column, int[] rows, int rowCount) {
+        long[] codes = new long[rowCount];
+        byte[] bytes = column.getBytes();
+        int[] offsets = column.getOffsets();
+        for (int index = 0; index < rowCount; index++) {
+            int row = rows[index];
+            int start = offsets[row];
+            int length = offsets[row + 1] - start;
+            if (column.isNull(row)) {
+                codes[index] = findNullCode();
+            } else if (length <= MAX_SHORT_BYTES) {
+                long first = readWord(bytes, start, length);
+                long second = readWord(bytes, start + Long.BYTES, length - Long.BYTES) | ((long) length << 56);
+                codes[index] = findStringCode(first, second, column, row);
+            } else {
+                long hash = Hashing.farmHashFingerprint64().hashBytes(bytes, start, length).asLong();
+                codes[index] = findStringCode(hash, -1, column, row);
             }
         }
+        return codes;
+    }
+
+    /** Returns up to 8 of {@code length} bytes, which may be negative. It has no branch on the length, which would be mispredicted. */
+    private static long readWord(byte[] bytes, int start, int length) {
+        int byteCount = Math.max(0, Math.min(length, Long.BYTES));
+        if (start + Long.BYTES <= bytes.length) {
+            return (long) LONGS.get(bytes, start) & ~(-1L << (4 * byteCount) << (4 * byteCount));
+        }
+        long word = 0;
+        for (int index = 0; index < byteCount; index++) {
+            word |= (bytes[start + index] & 0xFFL) << (Byte.SIZE * index);
+        }
+        return word;
+    }
+
+    /** If {@code second} is negative, {@code first} is only a hash. */
+    private int findStringCode(long first, long second, BytesVector column, int row) {
+        for (int slot = computeSlot(first, second); ; slot = (slot + 1) & (slots.length - 1)) {
+            int code = slots[slot] - 1;
+            if (code < 0) {
+                return addString(slot, first, second, column, row);
+            }
+            if (words[2 * code] == first
+                    && words[2 * code + 1] == second
+                    && (second >= 0 || ValueOrder.compareInSql(values.build(), code, column, row) == 0)) {
+                return code;
+            }
+        }
+    }
+
+    private int computeSlot(long first, long second) {
+        long hash = (first + second * 0xC2B2AE3D27D4EB4FL) * 0x9E3779B97F4A7C15L;
+        return (int) (hash >>> Long.numberOfLeadingZeros(slots.length - 1L));
+    }
+
+    private int addString(int slot, long first, long second, BytesVector column, int row) {
+        int code = getSize();
+        values.appendFrom(column, row);
+        if (2 * code >= words.length) {
+            words = Arrays.copyOf(words, 4 * code);
+        }
+        words[2 * code] = first;
+        words[2 * code + 1] = second;
+        slots[slot] = code + 1;
+        if (4 * code > slots.length) {
+            int[] oldSlots = slots;
+            slots = new int[4 * oldSlots.length];
+            for (int entry : oldSlots) {
+                if (entry != 0) {
+                    int newSlot = computeSlot(words[2 * entry - 2], words[2 * entry - 1]);
+                    while (slots[newSlot] != 0) {
+                        newSlot = (newSlot + 1) & (slots.length - 1);
+                    }
+                    slots[newSlot] = entry;
+                }
+            }
+        }
+        return code;
     }
 }
