@@ -26,7 +26,7 @@ final class CellBuilder {
     private static final int NO_LEVEL = Integer.MAX_VALUE;
 
     /** The totals of a bucket are abandoned at this size, and so are those of the buckets that contain it. */
-    private static final long MAX_TOTALS_BYTES = 32 << 20;
+    static final long MAX_TOTALS_BYTES = 32 << 20;
 
     /** Totals with at most this many groups also serve the queries without groups. */
     private static final int MAX_FEW_GROUPS = 16;
@@ -82,7 +82,6 @@ final class CellBuilder {
         double cost;
 
         long entryCount;
-
 
         /** The totals of the cells in the bucket that may not be written yet. They share a page, since a query reads them together. */
         final List<CellTotals> unwritten = new ArrayList<>();
@@ -227,7 +226,8 @@ final class CellBuilder {
                 bucket.isShared[grouping] = true;
             } else {
                 bucket.groupings[grouping] = new OpenTotals();
-                bucket.groupings[grouping].totals = createTotals(layout.getGroupings().get(grouping));
+                bucket.groupings[grouping].totals =
+                        createTotals(layout.getGroupings().get(grouping));
             }
         }
         return bucket;
@@ -247,7 +247,7 @@ final class CellBuilder {
                 open.totals.addEntries(
                         entries.rows()::getColumn, entries.counts(), rows, new int[rows.length], rows.length);
                 open.entryCount += rows.length;
- open.cost += (double) rows.length * MIN_REDUCTION / options.entriesPerTotal();
+                open.cost += (double) rows.length * MIN_REDUCTION / options.entriesPerTotal();
                 limitSize(open);
             }
         }
@@ -278,7 +278,9 @@ final class CellBuilder {
                         stored));
             }
             for (int grouping = 0; grouping < stored.length; grouping++) {
-                if (bucket.isShared[grouping]) { continue; }
+                if (bucket.isShared[grouping]) {
+                    continue;
+                }
                 OpenTotals open = bucket.groupings[grouping];
                 CellTotals totals = stored[grouping];
                 writeTotals(grouping, open.unwritten, options.totalsPageRowCount());
@@ -319,13 +321,13 @@ final class CellBuilder {
                 }
             }
         }
-        boolean storesUngrouped = minGroupCount > MAX_FEW_GROUPS
-                && (maxGroupCount > 0 || isWholePart || bucket.groupings[0].cost >= MIN_REDUCTION);
+        boolean storesUngrouped = isWholePart
+                || (minGroupCount > MAX_FEW_GROUPS && (maxGroupCount > 0 || bucket.groupings[0].cost >= MIN_REDUCTION));
         @Nullable CellTotals[] stored = new CellTotals[bucket.groupings.length];
         for (int grouping = 0; grouping < stored.length; grouping++) {
             OpenTotals open = bucket.groupings[grouping];
             Totals totals = bucket.isShared[grouping] ? null : open.totals;
- if (totals != null && (grouping == 0 ? storesUngrouped : totals.getGroupCount() <= maxGroupCount)) {
+            if (totals != null && (grouping == 0 ? storesUngrouped : totals.getGroupCount() <= maxGroupCount)) {
                 stored[grouping] = new CellTotals(totals.buildBatch());
                 open.cost = totals.getGroupCount();
             }
@@ -341,7 +343,7 @@ final class CellBuilder {
         RowBatch rows = stored != null && stored.rows != null ? stored.rows : child.totals.buildBatch();
         parent.totals.addTotals(rows::getColumn, mappings.get(grouping), 0, rows.rowCount(), 0, rows, 0);
         parent.cost += child.cost;
- parent.entryCount += child.entryCount;
+        parent.entryCount += child.entryCount;
         limitSize(parent);
     }
 
@@ -374,8 +376,8 @@ final class CellBuilder {
         List<RowBatch> batches = unwritten.stream()
                 .map(totals -> Objects.requireNonNull(totals.rows))
                 .toList();
-        PageWriter.Location page = pages.writePage(
-                List.of(RowBatch.concatenate(mappings.get(grouping).types(), batches)));
+        PageWriter.Location page =
+                pages.writePage(RowBatch.concatenate(mappings.get(grouping).types(), batches));
         for (CellTotals totals : unwritten) {
             totals.page = page;
             totals.rows = null;

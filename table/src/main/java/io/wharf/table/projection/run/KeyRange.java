@@ -3,7 +3,6 @@ package io.wharf.table.projection.run;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.proto.ProjectionPart;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,9 +29,11 @@ record KeyRange(RunLayout layout, RowBatch prefixes, int row, TimeRanges times) 
     /** Returns the keys of this range that count in {@code run}. */
     KeyRange restrictTo(ProjectionRun run) {
         TimeRanges remainingTimes = times.clipRanges(run.getTimeFloor(), Long.MAX_VALUE);
-        return remainingTimes.ranges().equals(times.ranges())
-                ? this
-                : new KeyRange(layout, prefixes, row, remainingTimes);
+        return new KeyRange(
+                layout,
+                prefixes,
+                row,
+                run.hasNullTimes() ? remainingTimes : new TimeRanges(remainingTimes.ranges(), TimeRanges.NO_TAG));
     }
 
     boolean isSortedByTime() {
@@ -54,23 +55,32 @@ record KeyRange(RunLayout layout, RowBatch prefixes, int row, TimeRanges times) 
         return Entries.findFirst(start, keys.rowCount(), index -> precedesKey(keys, index));
     }
 
-    /** Returns the parts of {@code run} that may have keys in this range. */
+    /** Returns the adjacent parts of {@code run} whose keys are neither before nor after this range. */
     List<Part> selectParts(ProjectionRun run) {
+        if (!times.includesNull() && !times.overlapsTimes(run.getMinTime(), run.getMaxTime())) {
+            return List.of();
+        }
         List<Part> parts = run.getParts();
         int start = Entries.findFirst(
                 0, parts.size(), index -> !followsKey(parts.get(index).getKeyBounds(layout), 1));
-        List<Part> selectedParts = new ArrayList<>();
-        for (Part part : parts.subList(start, parts.size())) {
-            if (precedesKey(part.getKeyBounds(layout), 0)) {
-                break;
-            }
-            ProjectionPart descriptor = part.getDescriptor();
-            if ((times.includesNull() && descriptor.getHasNullTimes())
-                    || times.overlapsTimes(descriptor.getMinTime(), descriptor.getMaxTime())) {
-                selectedParts.add(part);
-            }
-        }
-        return selectedParts;
+        int end = Entries.findFirst(
+                start, parts.size(), index -> precedesKey(parts.get(index).getKeyBounds(layout), 0));
+        return parts.subList(start, end);
+    }
+
+    /** Returns whether all entries of {@code part} from {@link #findStart} to {@link #findEnd} have one of the times. */
+    boolean includesAllTimes(Part part) {
+        ProjectionPart descriptor = part.getDescriptor();
+        return (isSortedByTime() && times.ranges().size() == 1 && !times.includesNull())
+                || ((times.includesNull() || !descriptor.getHasNullTimes())
+                        && times.findContainingTag(descriptor.getMinTime(), descriptor.getMaxTime())
+                                != TimeRanges.NO_TAG);
+    }
+
+    boolean mayOverlapTimes(Part part) {
+        ProjectionPart descriptor = part.getDescriptor();
+        return (times.includesNull() && descriptor.getHasNullTimes())
+                || times.overlapsTimes(descriptor.getMinTime(), descriptor.getMaxTime());
     }
 
     /** Returns whether this range may have a key from row {@code keyRow} to the next. It must be neither before nor after them. */

@@ -69,14 +69,14 @@ public final class MemoryRun extends ProjectionRun {
 
     private static MemoryRun writeRun(RunLayout layout, RunOptions options, EntrySource source) {
         ByteArrayOutputStream output = new ByteArrayOutputStream(4096);
-        PartWriter writer = new PartWriter(layout, options, output);
+        PartWriter writer = new PartWriter(layout, options, new PageWriter(output));
         for (SignedRows batch = source.readEntries(); batch != null; batch = source.readEntries()) {
             writer.addEntries(batch);
         }
         if (writer.getEntryCount() == 0) {
             return new MemoryRun(List.of(), Long.MIN_VALUE);
         }
-        ProjectionPart descriptor = writer.finishPart().build();
+        ProjectionPart descriptor = writer.finishPart();
         return new MemoryRun(
                 List.of(new Part(descriptor, descriptor.getEntryCount(), output.toByteArray())), Long.MIN_VALUE);
     }

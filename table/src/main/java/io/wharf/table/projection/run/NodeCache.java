@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
+import io.wharf.table.page.PageAddress;
 import org.jspecify.annotations.Nullable;
 
 /** The decoded nodes of stored parts that are used most. Thread-safe. */
@@ -30,16 +31,11 @@ final class NodeCache {
     }
 
     @Nullable
-    Node findNode(Part part, Node.Reference reference) {
-        return nodes.getIfPresent(createKey(part, reference));
+    Node findNode(PageAddress address) {
+        return nodes.getIfPresent(new Key(address.object().getKey(), address.offset()));
     }
 
-    void putNode(Part part, Node.Reference reference, Node node) {
-        nodes.put(createKey(part, reference), node);
-    }
-
-    private static Key createKey(Part part, Node.Reference reference) {
-        return new Key(
-                part.getDescriptor().getObject().getKey(), reference.page().offset());
+    void putNode(PageAddress address, Node node) {
+        nodes.put(new Key(address.object().getKey(), address.offset()), node);
     }
 }

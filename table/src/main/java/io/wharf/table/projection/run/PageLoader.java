@@ -5,6 +5,7 @@ import io.wharf.common.CancellationPoints;
 import io.wharf.data.SqlType;
 import io.wharf.table.page.PageAddress;
 import io.wharf.table.page.PageReader;
+import io.wharf.table.proto.ProjectionSpan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,19 +20,17 @@ final class PageLoader {
 
     /** A page that is loaded after the next {@link #loadPages}, or earlier. */
     final class Request {
-        private final Part part;
-        private final PageWriter.Location location;
+        private final PageAddress address;
         private @Nullable ByteBuffer content;
         private @Nullable ColumnPage columns;
         private @Nullable Node node;
 
-        private Request(Part part, PageWriter.Location location) {
-            this.part = part;
-            this.location = location;
+        private Request(PageAddress address) {
+            this.address = address;
         }
 
         int getLength() {
-            return location.length();
+            return address.length();
         }
 
         boolean isLoaded() {
@@ -54,14 +53,15 @@ final class PageLoader {
                 node = new Node(
                         layout, ColumnPage.wrapContent(Objects.requireNonNull(content)), reference.firstOrdinal());
                 if (nodeCache != null) {
-                    nodeCache.putNode(part, reference, node);
+                    nodeCache.putNode(address, node);
                 }
             }
             return node;
         }
     }
 
-    private record Key(Part part, long offset) {}
+    /** {@code owner} is a part or a span. */
+    private record Key(Object owner, long offset) {}
 
     private final RunLayout layout;
     private final List<SqlType> leafTypes;
@@ -91,23 +91,33 @@ final class PageLoader {
 
     Request requestPage(Part part, PageWriter.Location location) {
         return requests.computeIfAbsent(new Key(part, location.offset()), _ -> {
-            Request request = new Request(part, location);
+            Request request = new Request(part.createAddress(location));
             request.content = part.findHeapPage(location);
             return request;
         });
     }
 
+    /** Requests the page of {@code span} for {@code grouping}, which must exist. */
+    Request requestSpan(ProjectionSpan span, int grouping) {
+        return requests.computeIfAbsent(
+                new Key(span, span.getPageOffsets(grouping)),
+                _ -> new Request(new PageAddress(
+                        span.getObject(),
+                        span.getChecksumSeed(),
+                        span.getPageOffsets(grouping),
+                        span.getPageLengths(grouping))));
+    }
+
     Request requestChild(Part part, Node.Reference reference) {
-        Node node = reference.isLeaf() ? null : part.findHeapNode(layout, reference);
-        if (node == null && !reference.isLeaf() && nodeCache != null) {
-            node = nodeCache.findNode(part, reference);
-        }
-        if (node == null) {
+        if (reference.isLeaf()) {
             return requestPage(part, reference.page());
         }
-        Request request = new Request(part, reference.page());
-        request.node = node;
-        return request;
+        Request request = new Request(part.createAddress(reference.page()));
+        request.node = part.findHeapNode(layout, reference);
+        if (request.node == null && nodeCache != null) {
+            request.node = nodeCache.findNode(request.address);
+        }
+        return request.isLoaded() ? request : requestPage(part, reference.page());
     }
 
     /** Requests and loads one page. */
@@ -125,7 +135,7 @@ final class PageLoader {
         for (Request request : requests.values()) {
             if (!request.isLoaded()) {
                 missing.add(request);
-                addresses.add(request.part.createAddress(request.location));
+                addresses.add(request.address);
             }
         }
         requests.clear();

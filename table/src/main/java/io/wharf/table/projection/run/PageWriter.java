@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Appends checksummed pages to one part. */
@@ -62,10 +61,9 @@ final class PageWriter {
         return location;
     }
 
-    /** Writes one page with each of {@code batches}. */
-    Location writePage(List<RowBatch> batches) {
+    Location writePage(RowBatch rows) {
         ByteWriter page = startPage(4096);
-        batches.forEach(batch -> encoder.writePage(batch.columns(), 0, batch.rowCount(), page));
+        encoder.writePage(rows.columns(), 0, rows.rowCount(), page);
         return finishPage(page);
     }
 }

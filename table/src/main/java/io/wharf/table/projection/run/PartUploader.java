@@ -34,20 +34,12 @@ record PartUploader(UploadScope scope, RunLayout layout, RunOptions options, Con
         return parts;
     }
 
-    private ProjectionPart uploadPart(SignedRows firstBatch, EntryMerge merge, long maxEntryCount) {
-        ProjectionPart.Builder descriptor = ProjectionPart.newBuilder();
+    /** Uploads the pages that {@code content} writes. */
+    ObjectReference uploadPages(Consumer<PageWriter> content) {
         ObjectReference object = scope.storage().createObject(scope.createDataKey("projection"), output -> {
             OutputStream bufferedOutput = new BufferedOutputStream(output, 1 << 16);
-            PartWriter writer = new PartWriter(layout, options, bufferedOutput);
-            SignedRows batch = firstBatch;
             try {
-                while (batch != null) {
-
-                    writer.addEntries(batch);
-                    boolean isFull = writer.getSizeBytes() >= MAX_PART_BYTES || writer.getEntryCount() >= maxEntryCount;
-                    batch = isFull ? null : merge.readEntries();
-                }
-                descriptor.mergeFrom(writer.finishPart().build());
+                content.accept(new PageWriter(bufferedOutput));
             } catch (UncheckedIOException failure) {
                 throw failure.getCause();
             }
@@ -55,6 +47,21 @@ record PartUploader(UploadScope scope, RunLayout layout, RunOptions options, Con
             return 0;
         });
         uploadListener.accept(object.getKey());
+        return object;
+    }
+
+    private ProjectionPart uploadPart(SignedRows firstBatch, EntryMerge merge, long maxEntryCount) {
+        ProjectionPart.Builder descriptor = ProjectionPart.newBuilder();
+        ObjectReference object = uploadPages(pages -> {
+            PartWriter writer = new PartWriter(layout, options, pages);
+            SignedRows batch = firstBatch;
+            while (batch != null) {
+                writer.addEntries(batch);
+                boolean isFull = pages.getSizeBytes() >= MAX_PART_BYTES || writer.getEntryCount() >= maxEntryCount;
+                batch = isFull ? null : merge.readEntries();
+            }
+            descriptor.mergeFrom(writer.finishPart());
+        });
         return descriptor.setObject(object).build();
     }
 }

@@ -7,7 +7,6 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.ByteWriter;
 import io.wharf.table.projection.SignedRows;
 import io.wharf.table.proto.ProjectionPart;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,18 +48,14 @@ final class PartWriter {
     private @Nullable RowBatch firstKey;
     private @Nullable RowBatch lastKey;
 
-    PartWriter(RunLayout layout, RunOptions options, OutputStream output) {
+    PartWriter(RunLayout layout, RunOptions options, PageWriter pages) {
         this.layout = layout;
         this.options = options;
-        pages = new PageWriter(output);
+        this.pages = pages;
         cells = new CellBuilder(layout, options, pages);
         keyColumns = IntStream.rangeClosed(0, layout.getPrefixCount()).boxed().toList();
         leafEntryCount =
                 Math.max(1, options.leafBytes() / (2 * layout.getTypes().size()));
-    }
-
-    long getSizeBytes() {
-        return pages.getSizeBytes();
     }
 
     int getEntryCount() {
@@ -78,7 +73,7 @@ final class PartWriter {
     }
 
     /** Returns the descriptor, without its object. There must be an entry. */
-    ProjectionPart.Builder finishPart() {
+    ProjectionPart finishPart() {
         writeLeaves(Objects.requireNonNull(buffered), true);
         for (int index = 0; index < openNodes.size() - 1; index++) {
             if (!openNodes.get(index).children.isEmpty()) {
@@ -95,7 +90,8 @@ final class PartWriter {
                 .setChecksumSeed(pages.getChecksumSeed())
                 .setRootOffset(root.page().offset())
                 .setRootLength(root.page().length())
-                .setKeyBounds(ByteString.copyFrom(keyBounds.getContent()));
+                .setKeyBounds(ByteString.copyFrom(keyBounds.getContent()))
+                .build();
     }
 
     private void updateTimeBounds(LongVector times) {

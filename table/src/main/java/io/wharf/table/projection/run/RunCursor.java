@@ -1,9 +1,11 @@
 package io.wharf.table.projection.run;
 
+import com.google.common.collect.Iterators;
 import io.wharf.table.projection.SignedRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,9 @@ final class RunCursor {
     /** The unread subtrees, in the order of the cursor. */
     private final Deque<Item> items = new ArrayDeque<>();
 
+    /** The parts after {@link #items}. */
+    private final Iterator<Item> roots;
+
     /** How many leaves the next request has. It doubles with each block. */
     private int window;
 
@@ -54,16 +59,20 @@ final class RunCursor {
         this.isDescending = isDescending;
         this.maxWindow = maxWindow;
         window = Math.min(firstWindow, maxWindow);
-        List<Item> roots = new ArrayList<>();
-        for (KeyRange range : ranges) {
-            KeyRange runRange = range.restrictTo(run);
-            runRange.selectParts(run).forEach(part -> roots.add(new Item(runRange, part, part.getRoot())));
-        }
-        items.addAll(isDescending ? roots.reversed() : roots);
+        roots = Iterators.concat(Iterators.transform(
+                (isDescending ? ranges.reversed() : ranges).iterator(),
+                range -> iterateRoots(run, range.restrictTo(run))));
+    }
+
+    private Iterator<Item> iterateRoots(ProjectionRun run, KeyRange range) {
+        List<Part> parts = range.selectParts(run);
+        return Iterators.transform(
+                Iterators.filter((isDescending ? parts.reversed() : parts).iterator(), range::mayOverlapTimes),
+                part -> new Item(range, part, part.getRoot()));
     }
 
     boolean isExhausted() {
-        return items.isEmpty();
+        return items.isEmpty() && !roots.hasNext();
     }
 
     boolean hasLoadedBlock() {
@@ -79,8 +88,8 @@ final class RunCursor {
     void requestPages() {
         List<Item> requestedItems = new ArrayList<>();
         int weight = 0;
-        while (weight < window && !items.isEmpty()) {
-            Item item = items.removeFirst();
+        while (weight < window && !isExhausted()) {
+            Item item = items.isEmpty() ? roots.next() : items.removeFirst();
             if (item.request == null) {
                 item.request = loader.requestChild(item.part, item.reference);
             }
@@ -125,7 +134,7 @@ final class RunCursor {
         int baseOrdinal = item.reference.firstOrdinal();
         int start = item.range.findStart(entries.rows(), Math.max(0, item.part.getFirstOrdinal() - baseOrdinal));
         int end = Math.min(item.range.findEnd(entries.rows(), start), item.part.getEndOrdinal() - baseOrdinal);
-        if (start >= end || item.range.times().equals(TimeRanges.ALL)) {
+        if (start >= end || item.range.includesAllTimes(item.part)) {
             return new Entries.Slice(entries, start, Math.max(start, end));
         }
         int[] rows = new int[end - start];

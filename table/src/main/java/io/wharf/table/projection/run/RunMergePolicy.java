@@ -14,7 +14,7 @@ import java.util.function.ToLongFunction;
 /** Chooses which runs of one projection to merge. A query reads every run, so the policy is leveled. */
 public final class RunMergePolicy {
     /** A run is merged with all smaller ones once it is at most this many times as large as they are together. */
-    private static final int SIZE_RATIO = Integer.getInteger("ratio", 2);
+    private static final int SIZE_RATIO = 2;
 
     /** Smaller runs count as this large, because a run costs a query more than their merge costs. */
     private static final long MIN_ENTRY_COUNT = 1024;

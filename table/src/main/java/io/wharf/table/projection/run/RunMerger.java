@@ -28,19 +28,12 @@ public final class RunMerger {
     private static final long MIN_TASK_FILE_COUNT = 2;
     private static final long MAX_TASK_FILE_COUNT = 16;
 
-    /** A step, which still lacks its output parts, and the tasks that write those. */
-    public record Plan(ProjectionMergeStep step, List<ProjectionMergeTask> tasks) {
-        /** {@code taskResults} are in the order of {@link #tasks}. */
-        public ProjectionMergeStep createStep(List<List<ProjectionPart>> taskResults) {
-            if (taskResults.size() != tasks.size()) {
-                throw new IllegalArgumentException("taskResults has %d elements, but %d were expected"
-                        .formatted(taskResults.size(), tasks.size()));
-            }
-            ProjectionMergeStep.Builder builder = step.toBuilder();
-            taskResults.forEach(builder::addAllOutputParts);
-            return builder.build();
-        }
-    }
+    /**
+     * A step, which still lacks its output parts, and the tasks that write those.
+     *
+     * @param earlierParts the parts that the output has from earlier steps
+     */
+    public record Plan(ProjectionMergeStep step, List<ProjectionMergeTask> tasks, List<ProjectionPart> earlierParts) {}
 
     private RunMerger() {}
 
@@ -85,7 +78,29 @@ public final class RunMerger {
                 stepInput.setTimeFloor(input.getTimeFloor());
             }
         }
-        return new Plan(step.build(), tasks);
+        List<ProjectionPart> earlierParts = runs.stream()
+                .filter(run -> run.getId() == merge.outputId())
+                .flatMap(run -> run.getPartsList().stream())
+                .toList();
+        return new Plan(step.build(), tasks, earlierParts);
+    }
+
+    /** Returns the step to commit. {@code taskResults} are in the order of the plan's tasks. It may upload one small object. */
+    public static ProjectionMergeStep finishStep(
+            UploadScope scope,
+            ProjectionShape shape,
+            Plan plan,
+            List<List<ProjectionPart>> taskResults,
+            Consumer<String> uploadListener) {
+        if (taskResults.size() != plan.tasks.size()) {
+            throw new IllegalArgumentException("taskResults has %d elements, but %d were expected"
+                    .formatted(taskResults.size(), plan.tasks.size()));
+        }
+        List<ProjectionPart> parts = taskResults.stream().flatMap(List::stream).toList();
+        PartUploader uploader = new PartUploader(scope, new RunLayout(shape), RunOptions.DEFAULT, uploadListener);
+        return plan.step.toBuilder()
+                .addAllOutputParts(SpanWriter.addSpans(uploader, plan.earlierParts, parts))
+                .build();
     }
 
     /** Returns the uploaded parts, in key order. {@code uploadListener} receives the key of each. */
@@ -129,7 +144,8 @@ public final class RunMerger {
                 RunMergePolicy.Merge.create(
                         runs.stream().map(ProjectionRunRecord::getId).toList()),
                 Integer.MAX_VALUE);
-        return RunRecords.createRun(runTasks(uploader, plan.tasks, threadCount));
+        return RunRecords.createRun(
+                SpanWriter.addSpans(uploader, List.of(), runTasks(uploader, plan.tasks, threadCount)));
     }
 
     /** Tasks take seconds, so they have threads of their own, and do not delay the node's workers. */

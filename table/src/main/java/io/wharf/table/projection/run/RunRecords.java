@@ -4,18 +4,34 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionMergeStep;
 import io.wharf.table.proto.ProjectionPart;
 import io.wharf.table.proto.ProjectionRunRecord;
+import io.wharf.table.proto.ProjectionSpan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Deterministic functions of the descriptors of stored runs. None of them reads storage. */
 public final class RunRecords {
     private RunRecords() {}
 
     public static List<ObjectReference> listObjects(ProjectionRunRecord run) {
-        return run.getPartsList().stream().map(ProjectionPart::getObject).toList();
+        return listObjects(run.getPartsList());
+    }
+
+    /** Returns the objects that {@code step} adds. */
+    public static List<ObjectReference> listObjects(ProjectionMergeStep step) {
+        return listObjects(step.getOutputPartsList());
+    }
+
+    private static List<ObjectReference> listObjects(List<ProjectionPart> parts) {
+        return parts.stream()
+                .flatMap(part -> Stream.concat(
+                        Stream.of(part.getObject()),
+                        part.getSpansList().stream().map(ProjectionSpan::getObject)))
+                .distinct()
+                .toList();
     }
 
     /** Returns the number of entries, with those below the time floor that are still stored. */

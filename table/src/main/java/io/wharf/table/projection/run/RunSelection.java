@@ -16,10 +16,8 @@ record RunSelection(PageLoader loader, List<? extends ProjectionRun> runs, RowBa
         long minTime = Long.MAX_VALUE;
         long maxTime = Long.MIN_VALUE;
         for (ProjectionRun run : runs) {
-            for (Part part : run.getParts()) {
-                minTime = Math.min(minTime, part.getDescriptor().getMinTime());
-                maxTime = Math.max(maxTime, part.getDescriptor().getMaxTime());
-            }
+            minTime = Math.min(minTime, run.getMinTime());
+            maxTime = Math.max(maxTime, run.getMaxTime());
         }
         return times.clipRanges(minTime, maxTime);
     }

@@ -4,11 +4,13 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.proto.ProjectionPart;
+import io.wharf.table.proto.ProjectionSpan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ final class TotalsScan {
     private record ChildVisit(KeyRange range, Part part, Node.Reference reference, int[] ordinals) implements Visit {}
 
     private record CellVisit(Part part, Node node, int cell, int grouping, int tag) implements Visit {}
+
+    /** {@code part} is the last of {@code span}. */
+    private record SpanVisit(Part part, ProjectionSpan span, int grouping, int tag) implements Visit {}
 
     private record StartedVisit(Visit visit, PageLoader.Request request) {}
 
@@ -60,11 +65,10 @@ final class TotalsScan {
         TotalsScan scan = new TotalsScan(loader, totals, times.getTagLimit());
         for (KeyRange range : KeyRange.listRanges(loader.getLayout(), prefixes, times)) {
             for (ProjectionRun run : runs) {
-                KeyRange runRange = range.restrictTo(run);
-                for (Part part : runRange.selectParts(run)) {
-                    scan.visits.add(new ChildVisit(
-                            runRange, part, part.getRoot(), new int[] {part.getFirstOrdinal(), part.getEndOrdinal()}));
-                }
+                scan.addParts(range.restrictTo(run), run);
+            }
+            if (scan.visits.size() >= MAX_ROUND_PAGE_COUNT) {
+                scan.runVisits();
             }
         }
         scan.runVisits();
@@ -82,6 +86,41 @@ final class TotalsScan {
             }
         }
         return layout.getAggregates().containsAll(totals.getAggregates());
+    }
+
+    private void addParts(KeyRange range, ProjectionRun run) {
+        List<Part> parts = range.selectParts(run);
+        int index = parts.size() - 1;
+        while (index >= 0) {
+            Part part = parts.get(index);
+            SpanVisit span = findSpan(range, parts, index);
+            if (span != null) {
+                visits.add(span);
+            } else if (range.mayOverlapTimes(part)) {
+                visits.add(new ChildVisit(
+                        range, part, part.getRoot(), new int[] {part.getFirstOrdinal(), part.getEndOrdinal()}));
+            }
+            index -= span == null ? 1 : span.span.getPartCount();
+        }
+    }
+
+    /** Returns the longest span that ends with the part at {@code index}, lies within one time range, and has totals that serve. */
+    private @Nullable SpanVisit findSpan(KeyRange range, List<Part> parts, int index) {
+        Part last = parts.get(index);
+        for (ProjectionSpan span : last.getDescriptor().getSpansList().reversed()) {
+            if (span.getPartCount() <= index + 1) {
+                ProjectionPart first =
+                        parts.get(index + 1 - span.getPartCount()).getDescriptor();
+                int tag = range.times()
+                        .findContainingTag(
+                                first.getMinTime(), last.getDescriptor().getMaxTime());
+                int grouping = chooseGrouping(span::getPageLengths);
+                if (tag != TimeRanges.NO_TAG && grouping >= 0 && SpanWriter.startsSpan(first, span)) {
+                    return new SpanVisit(last, span, grouping, tag);
+                }
+            }
+        }
+        return null;
     }
 
     private void runVisits() {
@@ -115,6 +154,7 @@ final class TotalsScan {
     private PageLoader.Request requestPage(Visit visit) {
         return switch (visit) {
             case ChildVisit child -> loader.requestChild(child.part, child.reference);
+            case SpanVisit span -> loader.requestSpan(span.span, span.grouping);
             case CellVisit cell -> loader.requestPage(cell.part, cell.node.getTotalsPage(cell.cell, cell.grouping));
         };
     }
@@ -123,6 +163,12 @@ final class TotalsScan {
         switch (started.visit) {
             case ChildVisit child when child.reference.isLeaf() -> addLeaf(child, started.request.getLeaf());
             case ChildVisit child -> visitNode(child, started.request.getNode(child.reference));
+            case SpanVisit(Part part, ProjectionSpan span, int grouping, int tag) -> {
+                Totals.Mapping mapping = Objects.requireNonNull(mappings[grouping]);
+                ColumnPage page = started.request.getColumns(mapping.types());
+                totals.addTotals(page::getColumn, mapping, 0, page.getRowCount(), tag, part.getKeyBounds(layout), 0);
+                entryCounts[tag] += span.getEntryCount();
+            }
             case CellVisit(Part _, Node node, int cell, int grouping, int tag) -> {
                 Totals.Mapping mapping = Objects.requireNonNull(mappings[grouping]);
                 int start = node.getFirstTotalsRow(cell, grouping);
@@ -196,8 +242,9 @@ final class TotalsScan {
                 remaining.removeRange(end, Integer.MAX_VALUE);
             }
         }
-        int grouping =
-                tag != TimeRanges.NO_TAG && remaining.containsRange(start, end) ? chooseGrouping(node, cell) : -1;
+        int grouping = tag != TimeRanges.NO_TAG && remaining.containsRange(start, end)
+                ? chooseGrouping(index -> node.getTotalsRowCount(cell, index))
+                : -1;
         if (grouping >= 0) {
             visits.add(new CellVisit(visit.part, node, cell, grouping, tag));
         }
@@ -206,15 +253,15 @@ final class TotalsScan {
         }
     }
 
-    /** Returns the grouping with the fewest rows of those that serve, or -1. */
-    private int chooseGrouping(Node node, int cell) {
+    /** Returns the smallest grouping of those that serve, or -1. A grouping without totals has the size 0. */
+    private int chooseGrouping(IntUnaryOperator sizes) {
         int bestGrouping = -1;
-        int bestRowCount = Integer.MAX_VALUE;
+        int bestSize = Integer.MAX_VALUE;
         for (int grouping = 0; grouping < mappings.length; grouping++) {
-            int rowCount = node.getTotalsRowCount(cell, grouping);
-            if (mappings[grouping] != null && rowCount > 0 && rowCount < bestRowCount) {
+            int size = sizes.applyAsInt(grouping);
+            if (mappings[grouping] != null && size > 0 && size < bestSize) {
                 bestGrouping = grouping;
-                bestRowCount = rowCount;
+                bestSize = size;
             }
         }
         return bestGrouping;

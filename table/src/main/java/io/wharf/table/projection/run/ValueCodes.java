@@ -87,7 +87,9 @@ final class ValueCodes {
                 long second = readWord(bytes, start + Long.BYTES, length - Long.BYTES) | ((long) length << 56);
                 codes[index] = findStringCode(first, second, column, row);
             } else {
-                long hash = Hashing.farmHashFingerprint64().hashBytes(bytes, start, length).asLong();
+                long hash = Hashing.farmHashFingerprint64()
+                        .hashBytes(bytes, start, length)
+                        .asLong();
                 codes[index] = findStringCode(hash, -1, column, row);
             }
         }

@@ -139,7 +139,8 @@ public final class RunBenchmark {
         long spanMicros = Long.parseLong(arguments[3]) * 60 * MINUTE_MICROS;
         ShipmentHistory history = new ShipmentHistory(
                 spanMicros, Integer.parseInt(arguments[4]), simulatePolicy(Long.parseLong(arguments[2]), spanMicros));
-        int[] sizes = Arrays.stream(arguments).skip(5).mapToInt(Integer::parseInt).toArray();
+        int[] sizes =
+                Arrays.stream(arguments).skip(5).mapToInt(Integer::parseInt).toArray();
         RunOptions options = sizes.length == 0
                 ? RunOptions.DEFAULT
                 : new RunOptions(sizes[0], sizes[1], sizes[2], sizes[3], sizes[4], sizes[5], sizes[6]);
@@ -162,7 +163,8 @@ public final class RunBenchmark {
         for (long refresh = 0; refresh < refreshCount; refresh++) {
             long entryCount = refreshRowCount;
             while (entryCount > 0) {
-                ProjectionRunRecord.Builder run = ProjectionRunRecord.newBuilder().setId(RunMergePolicy.createRunId());
+                ProjectionRunRecord.Builder run =
+                        ProjectionRunRecord.newBuilder().setId(RunMergePolicy.createRunId());
                 for (long remainingCount = entryCount; remainingCount > 0; remainingCount -= 1 << 30) {
                     run.addPartsBuilder().setEntryCount((int) Math.min(remainingCount, 1 << 30));
                 }
@@ -177,8 +179,8 @@ public final class RunBenchmark {
         }
         List<Long> periodEnds = new ArrayList<>();
         records.values()
-                .forEach(run ->
-                        periodEnds.add(RunRecords.countEntries(run) + (periodEnds.isEmpty() ? 0 : periodEnds.getLast())));
+                .forEach(run -> periodEnds.add(
+                        RunRecords.countEntries(run) + (periodEnds.isEmpty() ? 0 : periodEnds.getLast())));
         periodEnds.add(periodEnds.getLast() + refreshRowCount / 2);
         System.out.printf(
                 "policy: %.1f runs on average, %.1f writes of an entry, periods end at %s%n",
@@ -201,8 +203,9 @@ public final class RunBenchmark {
         List<SignedRows> commits = Collections.synchronizedList(new ArrayList<>());
         long startNanos = getProcessCpuNanos();
         IntStream.range(0, shareCount).parallel().forEach(share -> {
-            List<RunWriter> writers =
-                    Stream.generate(() -> new RunWriter(uploader)).limit(storedCount).toList();
+            List<RunWriter> writers = Stream.generate(() -> new RunWriter(uploader))
+                    .limit(storedCount)
+                    .toList();
             List<Consumer<SignedRows>> consumers = new ArrayList<>();
             writers.forEach(writer -> consumers.add(rows -> writer.addRows(selectColumns(rows))));
             consumers.add(rows -> commits.add(selectColumns(rows)));
@@ -225,7 +228,8 @@ public final class RunBenchmark {
                     .forEach(object ->
                             objects.put(object.getKey(), storage.getTransfers().downloadBytes(object)));
         }
-        double entryCount = (double) runs.stream().mapToLong(ProjectionRun::getEntryCount).sum();
+        double entryCount =
+                (double) runs.stream().mapToLong(ProjectionRun::getEntryCount).sum();
         System.out.printf(
                 "%.0f entries, %.2f bytes each, %d parts, %d bytes of descriptors; CPU ns an entry: %.0f to generate and write, %.0f to merge%n",
                 entryCount,
@@ -276,8 +280,8 @@ public final class RunBenchmark {
     private ByteBuffer copyPage(PageAddress address) {
         ByteString object = Objects.requireNonNull(objects.get(address.object().getKey()));
         int offset = (int) address.offset();
-        return PageChecksums.sliceContent(
-                ByteBuffer.wrap(object.substring(offset, offset + address.length()).toByteArray()));
+        return PageChecksums.sliceContent(ByteBuffer.wrap(
+                object.substring(offset, offset + address.length()).toByteArray()));
     }
 
     private List<QueryShape> listShapes() {
@@ -289,25 +293,36 @@ public final class RunBenchmark {
                 createTotals("sum, 2/3 of the history", sums, List.of(), random -> drawBounds(random, span * 2 / 3)),
                 createTotals("sums and maximum", shape.measures(), List.of(), random -> drawBounds(random, 0)),
                 createTotals("sum by status", sums, findColumns(STATUS), random -> drawBounds(random, 0)),
-                createTotals("maximum by status", shape.measures(), findColumns(STATUS), random -> drawBounds(random, 0)),
+                createTotals(
+                        "maximum by status", shape.measures(), findColumns(STATUS), random -> drawBounds(random, 0)),
                 createTotals("sum by carrier", sums, findColumns(CARRIER), random -> drawBounds(random, 0)),
                 createTotals("chart", sums, List.of(), this::drawChartBounds)));
         if (!isByCustomer) {
             shapes.add(createTotals("chart by carrier", sums, findColumns(CARRIER), this::drawChartBounds));
-            shapes.add(createTotals("sum by destination", sums, findColumns(DESTINATION), random -> drawBounds(random, 0)));
+            shapes.add(createTotals(
+                    "sum by destination", sums, findColumns(DESTINATION), random -> drawBounds(random, 0)));
         }
         shapes.add(new QueryShape("last 20 rows", QUERY_COUNT, (reader, random) -> {
             RowStream rows = reader.readRows(
-                    createSelection(random, drawBounds(random, 0)), findColumns(TIME, CHARGE), TimeOrder.DESCENDING, 20);
+                    createSelection(random, drawBounds(random, 0)),
+                    findColumns(TIME, CHARGE),
+                    TimeOrder.DESCENDING,
+                    20);
             for (int rowCount = 0; rowCount < 20; ) {
                 RowBatch batch = rows.readBatch();
                 rowCount += batch == null ? 20 : batch.rowCount();
             }
         }));
         if (isByCustomer) {
-            shapes.add(new QueryShape("all rows", QUERY_COUNT / 20, (reader, random) -> reader.readRows(
-                            createSelection(random, drawBounds(random, 0)), findColumns(WEIGHT), TimeOrder.UNORDERED, null)
-                    .readAllBatches()));
+            shapes.add(new QueryShape(
+                    "all rows",
+                    QUERY_COUNT / 20,
+                    (reader, random) -> reader.readRows(
+                                    createSelection(random, drawBounds(random, 0)),
+                                    findColumns(WEIGHT),
+                                    TimeOrder.UNORDERED,
+                                    null)
+                            .readAllBatches()));
             shapes.add(new QueryShape(
                     "sum by customer",
                     4,
@@ -359,13 +374,15 @@ public final class RunBenchmark {
 
     private void measureQueries() {
         CountingReader pages = new CountingReader((long) (PAGE_CACHE_SHARE * (double) getStoredBytes()));
-        ProjectionReader reader = new RunReader(
-                pages, new NodeCache((long) (NODE_CACHE_SHARE * (double) getStoredBytes())), shape, runs);
+        ProjectionReader reader =
+                new RunReader(pages, new NodeCache((long) (NODE_CACHE_SHARE * (double) getStoredBytes())), shape, runs);
         SplittableRandom random = new SplittableRandom(1);
         for (int round = 0; round < 2; round++) {
-            listShapes().forEach(query -> IntStream.range(0, query.count).forEach(_ -> query.query.accept(reader, random)));
+            listShapes()
+                    .forEach(query -> IntStream.range(0, query.count).forEach(_ -> query.query.accept(reader, random)));
         }
-        System.out.println("shape                     CPU us (p99)  pages missed      KB (p99)  trips (p99) | empty cache: KB trips");
+        System.out.println(
+                "shape                     CPU us (p99)  pages missed      KB (p99)  trips (p99) | empty cache: KB trips");
         for (QueryShape query : listShapes()) {
             long[][] samples = new long[pages.counters.length][query.count];
             for (int index = 0; index < query.count; index++) {

@@ -147,9 +147,14 @@ class RunPropertyTest {
 
         private void applyStep(RunMergePolicy.Merge merge) {
             RunMerger.Plan plan = RunMerger.planStep(storage, shape, storedRuns, merge, 1 + random.nextInt(6));
-            ProjectionMergeStep step = plan.createStep(plan.tasks().stream()
-                    .map(task -> RunMerger.runTask(uploader, task))
-                    .toList());
+            ProjectionMergeStep step = RunMerger.finishStep(
+                    uploader.scope(),
+                    shape,
+                    plan,
+                    plan.tasks().stream()
+                            .map(task -> RunMerger.runTask(uploader, task))
+                            .toList(),
+                    _ -> {});
             storedRuns = new ArrayList<>(RunRecords.applyStep(storedRuns, step).orElseThrow());
             assertThat(RunRecords.applyStep(storedRuns, step)).isEmpty();
         }

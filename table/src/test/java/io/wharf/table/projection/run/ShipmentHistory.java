@@ -46,7 +46,8 @@ record ShipmentHistory(long spanMicros, int customerStride, List<Long> periodEnd
     private static final double OLD_UPDATE_SHARE = 0.3;
     private static final int[] STATUS_DISTRIBUTION = {0, 1, 2, 2, 2, 3, 4, 4, 4, 4, 4, 4, 4, 5, 6, 6};
     private static final ColumnVector STATUSES = ColumnVector.of(
-            SqlType.TEXT, List.of("booked", "picked_up", "in_transit", "customs", "delivered", "exception", "invoiced"));
+            SqlType.TEXT,
+            List.of("booked", "picked_up", "in_transit", "customs", "delivered", "exception", "invoiced"));
 
     /** Collects the changes of one run in batches. */
     private final class Buffer {
@@ -73,8 +74,8 @@ record ShipmentHistory(long spanMicros, int customerStride, List<Long> periodEnd
             columns[STATUS][size] = STATUS_DISTRIBUTION[(int) (computeHash(index) >>> (isUpdated ? 4 : 0)) & 15];
             columns[CARRIER][size] =
                     drawRank(computeHash(4L * customer + Math.min(3, Long.numberOfTrailingZeros(bits))), CARRIER_RANGE);
-            columns[DESTINATION][size] = (bits & 0xFFF) * (bits & 0xFFF) * 500 >>> 24;
-            columns[CHARGE][size] = 500 + (chargeBits * chargeBits >>> 18) + (isUpdated ? 1 + (bits & 0xFFF) : 0);
+            columns[DESTINATION][size] = ((bits & 0xFFF) * (bits & 0xFFF) * 500) >>> 24;
+            columns[CHARGE][size] = 500 + ((chargeBits * chargeBits) >>> 18) + (isUpdated ? 1 + (bits & 0xFFF) : 0);
             columns[WEIGHT][size] = (long) (500 / Math.sqrt((double) ((bits >>> 30) + 1) * 0x1p-34));
             columns[WEIGHT + 1][size] = 4 * index + (bits >>> 20 & 3);
             columns[TYPES.size()][size] = count;
