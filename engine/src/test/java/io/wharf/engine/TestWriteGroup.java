@@ -42,6 +42,17 @@ final class TestWriteGroup {
     /** Runs before each query of the first worker. */
     volatile Consumer<Cancellation> firstWorkerHook = _ -> {};
 
+    private final long minRowCount;
+
+    TestWriteGroup() {
+        this(16_000);
+    }
+
+    /** A write that reads {@code minRowCount} rows is distributed. */
+    TestWriteGroup(long minRowCount) {
+        this.minRowCount = minRowCount;
+    }
+
     static TableStorage.Options createOptions(Path directory) {
         return new TableStorage.Options(directory, 512L << 20, 2, 64L << 20, 100, 50, 2048);
     }
@@ -60,7 +71,8 @@ final class TestWriteGroup {
                 new WriteWorker(new ScanWorker(storage, GROUP_NAME), executor, storage),
                 () -> peers,
                 transport,
-                new ScanSettings("coordinator", GROUP_NAME, 16_000, Duration.ofSeconds(30), Duration.ofMillis(500), 1),
+                new ScanSettings(
+                        "coordinator", GROUP_NAME, minRowCount, Duration.ofSeconds(30), Duration.ofMillis(500), 1),
                 (_, _) -> false);
     }
 

@@ -31,6 +31,7 @@ import io.wharf.table.key.SharedKeyFilters;
 import io.wharf.table.page.PageReader;
 import io.wharf.table.partial.BaseRowReader;
 import io.wharf.table.partial.PartialFileCache;
+import io.wharf.table.projection.state.RemovedRowCache;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DeleteFile;
 import io.wharf.table.state.StoredFile;
@@ -104,7 +105,9 @@ public final class TableStorage implements AutoCloseable {
     private final ReadAdmission lookupAdmission = new ReadAdmission("keys and rows that are not cached");
     private final DataFileCache fileCache;
     private final KeyCache keyCache = new KeyCache();
+    private final RemovedRowCache removedRows = new RemovedRowCache();
     private final WorkerPool computeWorkers;
+    private final WorkerPool projectionWorkers;
     private final WorkerPool keyFilterWorker = new WorkerPool("key-filter", 1);
     private final SharedKeyFilters keyFilters = new SharedKeyFilters(MemoryPool.HEAP.getHeapBytes() / 8);
     private final WorkerPool transferWorkers = new WorkerPool("table-transfer", TRANSFER_THREAD_COUNT);
@@ -137,6 +140,7 @@ public final class TableStorage implements AutoCloseable {
         fileCache = new PartialFileCache(new ParquetFileCache(this));
         baseRowReader = fileCache::readRows;
         computeWorkers = new WorkerPool("table-worker", options.workerThreadCount);
+        projectionWorkers = new WorkerPool("projection-worker", options.workerThreadCount);
         unendedFiles = MemoryPool.HEAP.openAccount(MemoryUse.FILE_BUFFERS, options.writeBufferBytes / 2);
         MemoryPool.HEAP.registerCache(
                 MemoryUse.DELETE_FILE_CACHE, MemoryUse.DELETE_FILE_CACHE.getLimitBytes(), deleteFiles);
@@ -182,6 +186,10 @@ public final class TableStorage implements AutoCloseable {
 
     public PageReader getPageReader() {
         return blockCache.getPageReader();
+    }
+
+    public RemovedRowCache getRemovedRows() {
+        return removedRows;
     }
 
     public KeyCache getKeyCache() {
@@ -248,6 +256,7 @@ public final class TableStorage implements AutoCloseable {
     @Override
     public void close() {
         computeWorkers.close();
+        projectionWorkers.close();
         transferWorkers.close();
         indexReaders.close();
         keyFilterWorker.close();
@@ -276,6 +285,11 @@ public final class TableStorage implements AutoCloseable {
 
     public WorkerPool getComputeWorkers() {
         return computeWorkers;
+    }
+
+    /** Their tasks take seconds, for which a flush must not wait. */
+    public WorkerPool getProjectionWorkers() {
+        return projectionWorkers;
     }
 
     public WorkerPool getTransferWorkers() {

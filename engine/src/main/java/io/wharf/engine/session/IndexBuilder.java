@@ -3,8 +3,10 @@ package io.wharf.engine.session;
 import com.google.common.collect.Multimap;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.ProjectionBuilder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.binder.Binder;
@@ -12,6 +14,8 @@ import io.wharf.sql.command.Command;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.projection.ProjectionLayout;
+import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
 import java.util.List;
@@ -19,14 +23,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Builds stored indexes on the session's node, so that its group pays. It conflicts with no write. */
+/** Builds stored indexes and projections on the session's node, so that its group pays. It conflicts with no write. */
 final class IndexBuilder {
     private static final Logger LOGGER = LoggerFactory.getLogger(IndexBuilder.class);
+
+    /** A statement leaves the merges of this many runs to maintenance, which has new ones for as long as writes continue. */
+    private static final int MAX_UNMERGED_RUN_COUNT = 8;
 
     private final SessionState session;
     private final Database database;
@@ -42,6 +51,7 @@ final class IndexBuilder {
             var _ = session.activeStatement.runPhase(
                     session.settings.getValues().getStatementTimeoutMillis(), () -> {
                         layoutIdsByTableId.forEach(this::completeIndex);
+                        layoutIdsByTableId.forEach((tableId, layoutId) -> buildProjection(tableId, layoutId, false));
                         return true;
                     });
         } catch (WharfException | StoreUnavailableException failure) {
@@ -62,12 +72,15 @@ final class IndexBuilder {
         for (TableDefinition table : tables) {
             if (session.getAccess()
                     .ownsObject(session.getAccess().getDatabase().getRelation(catalog, table), table.schemaName())) {
-                Set<Long> layoutIds = IndexLayout.listNamedLayouts(table).stream()
-                        .filter(layout -> command.target() != Command.Reindex.Target.INDEX
-                                || layout.getDefinition()
-                                        .name()
-                                        .equals(command.nameParts().getLast()))
-                        .map(IndexLayout::getId)
+                Predicate<IndexDefinition> isTarget = index -> command.target() != Command.Reindex.Target.INDEX
+                        || index.name().equals(command.nameParts().getLast());
+                Set<Long> layoutIds = Stream.concat(
+                                IndexLayout.listNamedLayouts(table).stream()
+                                        .filter(layout -> isTarget.test(layout.getDefinition()))
+                                        .map(IndexLayout::getId),
+                                ProjectionLayout.listNamedLayouts(table).stream()
+                                        .filter(layout -> isTarget.test(layout.getDefinition()))
+                                        .map(ProjectionLayout::getId))
                         .collect(Collectors.toSet());
                 rebuildIndexes(table.id(), layoutIds::contains);
             } else if (command.target() == Command.Reindex.Target.INDEX
@@ -78,7 +91,7 @@ final class IndexBuilder {
         }
     }
 
-    /** Replaces the runs of the selected indexes with ones that hold only the rows that are live now. Queries use the old ones until then. */
+    /** Replaces the runs of the selected indexes with ones that hold only the rows that are live now. Queries use the old runs of a B-tree until then. */
     void rebuildIndexes(long tableId, LongPredicate layoutIdFilter) {
         List<Long> layoutIds;
         try (PinnedSnapshot pin = session.database.acquireSnapshot(true)) {
@@ -91,6 +104,28 @@ final class IndexBuilder {
             }
         }
         layoutIds.forEach(layoutId -> completeIndex(tableId, layoutId));
+        applyToNewestState(state -> ProjectionMaintenance.listProjections(state, tableId).stream()
+                        .map(ProjectionMaintenance::getLayoutId)
+                        .filter(layoutIdFilter::test)
+                        .toList())
+                .forEach(layoutId -> buildProjection(tableId, layoutId, true));
+    }
+
+    /** Returns once the projection is complete and has few runs, or if {@code layoutId} is not that of a projection. */
+    private void buildProjection(long tableId, long layoutId, boolean discardsContent) {
+        try (ProjectionBuilder builder = new ProjectionBuilder(
+                database,
+                tableId,
+                layoutId,
+                IndexMaintenance.BuildOrder.OLDEST_FIRST,
+                step -> database.commitRewrite(step.get()))) {
+            while (discardsContent && !builder.tryStartBuild()) {
+                session.activeStatement.checkPhase();
+            }
+            while (builder.advanceBuild() || builder.advanceMerge(MAX_UNMERGED_RUN_COUNT)) {
+                session.activeStatement.checkPhase();
+            }
+        }
     }
 
     /** Retries after a conflict with a rewrite. Each retry has fewer source files, so the number of retries is bounded. */
@@ -114,9 +149,9 @@ final class IndexBuilder {
         }
     }
 
-    private TransactionChanges applyToNewestState(Function<DatabaseState, TransactionChanges> createCommit) {
+    private <T> T applyToNewestState(Function<DatabaseState, T> function) {
         try (PinnedSnapshot pin = session.database.acquireSnapshot(true)) {
-            return createCommit.apply(pin.getState());
+            return function.apply(pin.getState());
         }
     }
 

@@ -31,6 +31,7 @@ public final class PointWrite {
     private static final String PARAMETERS_NAME = "parameters";
 
     private final RowCountBound bound;
+    private final boolean mayDeleteRows;
     private final Supplier<Boolean> batchable;
     private final Supplier<Boolean> orderedActions;
     private final Supplier<Optional<PreparedQuery>> rowByRowQuery;
@@ -47,6 +48,7 @@ public final class PointWrite {
             List<SqlType> parameterTypes,
             QueryExecutor executor) {
         this.bound = bound;
+        this.mayDeleteRows = write.repeatPolicy() != Write.RepeatPolicy.SKIP_REPEATED_KEY;
 
         // Whether one execution may take a unique key that another frees depends on their order.
         boolean mayReassignUniqueKey = write.table().hasUniqueIndex()
@@ -107,6 +109,10 @@ public final class PointWrite {
     /** Returns whether the values of an execution's row depend on the executions before it, as an identity column does. */
     public boolean hasVolatileSource() {
         return volatileSource.get();
+    }
+
+    boolean mayDeleteRows() {
+        return mayDeleteRows;
     }
 
     /** Returns whether two runs on one snapshot can yield different rows. */

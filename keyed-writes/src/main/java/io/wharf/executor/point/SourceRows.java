@@ -8,6 +8,7 @@ import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.command.Write;
 import io.wharf.table.index.StaleLookups;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.TableState;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -79,10 +80,16 @@ public final class SourceRows {
     public void prefetchTargets(DatabaseState state, ExecutionContext context) {
         TargetReader reader = program.findTargetReader();
         if (reader != null && prefetched == null) {
-            prefetched = new Prefetched(
-                    state,
-                    context.cancellation()
-                            .runWithCancellableWaits(() -> reader.readRows(reader.selectKeys(source), context)));
+            prefetched = context.cancellation().runWithCancellableWaits(() -> {
+                TargetRows targets = reader.readRows(reader.selectKeys(source), context);
+                TableState table = state.getTableState(reader.getTableId());
+                if (write.mayDeleteRows() && !table.getProjections().isEmpty()) {
+                    state.getStorage()
+                            .getRemovedRows()
+                            .prefetchRows(state.getStorage(), table, targets.listAddresses());
+                }
+                return new Prefetched(state, targets);
+            });
         }
     }
 

@@ -22,6 +22,10 @@ public final class Compactor implements AutoCloseable {
     private final RewritePool compactionPool = new RewritePool("compaction-", 1);
     private final RewritePool indexPool = new RewritePool("index-", 2);
     private final RewritePool materializationPool = new RewritePool("materialization-", 1);
+
+    /** The merges of small runs need a permit beside a build and the merges of large ones. */
+    private final RewritePool projectionPool = new RewritePool("projection-", 6);
+
     private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
 
     private final RewriteFailures failures;
@@ -52,6 +56,7 @@ public final class Compactor implements AutoCloseable {
                                         compactionPool,
                                         indexPool,
                                         materializationPool,
+                                        projectionPool,
                                         failures,
                                         attempts))
                         .scheduleWork(latestVersion);
@@ -68,5 +73,6 @@ public final class Compactor implements AutoCloseable {
         compactionPool.close();
         indexPool.close();
         materializationPool.close();
+        projectionPool.close();
     }
 }

@@ -42,12 +42,15 @@ import org.slf4j.LoggerFactory;
  * disjoint, so they do not conflict. One thread calls {@link #scheduleWork}.
  */
 final class DatabaseCompactor {
-    private enum TaskKind {
+    enum TaskKind {
         SEAL,
         FLUSH,
         COMPACT,
         MATERIALIZE,
-        INDEX;
+        INDEX,
+        REFRESH,
+        PROJECTION_BUILD,
+        PROJECTION_MERGE;
 
         String describeTask() {
             return switch (this) {
@@ -55,12 +58,15 @@ final class DatabaseCompactor {
                 case COMPACT -> "a compaction";
                 case MATERIALIZE -> "a materialization";
                 case INDEX -> "an index build";
+                case REFRESH -> "a projection refresh";
+                case PROJECTION_BUILD -> "a projection build";
+                case PROJECTION_MERGE -> "a projection merge";
             };
         }
     }
 
-    /** What a running task excludes others from: the chunk whose first row has {@code id}, the index layout with it, or else the table. */
-    private record TaskKey(TaskKind kind, long id) {}
+    /** What a running task excludes others from: the chunk whose first row has {@code id}, the layout or the projection run with it, or else the table. */
+    record TaskKey(TaskKind kind, long id) {}
 
     /**
      * A rewrite that has chosen its inputs. It does not reference its snapshot, whose unflushed rows would stay in the heap.
@@ -93,6 +99,7 @@ final class DatabaseCompactor {
 
     private static final class TableProgress {
         final Map<TaskKey, Long> blockedUntilNanos = new ConcurrentHashMap<>();
+        final ProjectionScheduler projections;
         long openBytes;
         long tailChangeNanos;
         long nextPartialInspectionNanos = Long.MIN_VALUE;
@@ -102,6 +109,44 @@ final class DatabaseCompactor {
 
         /** The last snapshot in which no compaction was due. */
         volatile @Nullable TableSnapshot settled;
+
+        TableProgress(ProjectionScheduler projections) {
+            this.projections = projections;
+        }
+    }
+
+    private final class ProjectionTasks implements ProjectionScheduler.Tasks {
+        private final TableDefinition table;
+        private final TableProgress progress;
+
+        ProjectionTasks(TableDefinition table, TableProgress progress) {
+            this.table = table;
+            this.progress = progress;
+        }
+
+        @Override
+        public boolean isBlocked(TaskKey key) {
+            return DatabaseCompactor.this.isBlocked(key, progress);
+        }
+
+        @Override
+        public void startTask(List<TaskKey> keys, Runnable task) {
+            DatabaseCompactor.this.startTask(keys, progress, () -> {
+                task.run();
+                return false;
+            });
+        }
+
+        @Override
+        public PinnedSnapshot acquireSnapshot() {
+            return database.acquireSnapshot(committedVersion.get(), false);
+        }
+
+        @Override
+        public long commitStep(TaskKey key, Supplier<TransactionChanges> writer) {
+            commitChanges(getPool(key.kind()).writeFiles(recordAttempts(key, table, writer)));
+            return committedVersion.get();
+        }
     }
 
     private final Database database;
@@ -110,6 +155,7 @@ final class DatabaseCompactor {
     private final RewritePool compactionPool;
     private final RewritePool indexPool;
     private final RewritePool materializationPool;
+    private final RewritePool projectionPool;
     private final RewriteFailures failures;
     private final TaskAttempts attempts;
     private final Ticker ticker;
@@ -131,6 +177,7 @@ final class DatabaseCompactor {
             RewritePool compactionPool,
             RewritePool indexPool,
             RewritePool materializationPool,
+            RewritePool projectionPool,
             RewriteFailures failures,
             TaskAttempts attempts) {
         this.attempts = attempts;
@@ -142,6 +189,7 @@ final class DatabaseCompactor {
         this.compactionPool = compactionPool;
         this.indexPool = indexPool;
         this.materializationPool = materializationPool;
+        this.projectionPool = projectionPool;
         this.ticker = environment.ticker();
         this.clusterFormat = environment.tableStorage().getClusterFormat();
         this.maxTailBytes = environment.options().maxTailBytes();
@@ -159,7 +207,10 @@ final class DatabaseCompactor {
             for (RelationDefinition relation : state.getCatalog().getRelations()) {
                 if (relation instanceof TableDefinition table) {
                     currentTables.put(
-                            table.id(), Objects.requireNonNullElseGet(tables.get(table.id()), TableProgress::new));
+                            table.id(),
+                            Objects.requireNonNullElseGet(
+                                    tables.get(table.id()),
+                                    () -> new TableProgress(new ProjectionScheduler(database, table.id(), ticker))));
                 }
             }
             tables = currentTables;
@@ -187,6 +238,13 @@ final class DatabaseCompactor {
         inspectOpenChunks(tableId, progress, freeChunks, waitingBytes);
         flushSealedChunks(tableId, progress, freeChunks, waitingBytes);
         inspectIndexes(new IndexMaintenance(state, tableId), progress);
+        progress.blockedUntilNanos
+                .keySet()
+                .removeIf(key -> key.kind() == TaskKind.PROJECTION_MERGE && !isBlocked(key, progress));
+        workPending |= progress.projections.inspectProjections(
+                state,
+                new ProjectionTasks(table.getDefinition(), progress),
+                pendingBytes -> isUnderPressure(waitingBytes, pendingBytes));
         if (!table.hasPartialRows()) {
             inspectFiles(table, progress);
         } else if (ticker.read() < progress.nextPartialInspectionNanos) {
@@ -244,7 +302,9 @@ final class DatabaseCompactor {
             new IndexMaintenance(snapshot.getState(), tableId)
                     .findNextStep(layoutId, IndexMaintenance.BuildOrder.NEWEST_FIRST)
                     .ifPresent(step -> commitChanges(indexPool.writeFiles(recordAttempts(
-                            new TaskKey(TaskKind.INDEX, layoutId), snapshot.getState(), tableId, step))));
+                            new TaskKey(TaskKind.INDEX, layoutId),
+                            snapshot.getState().getTable(tableId).getDefinition(),
+                            step))));
         } catch (WharfException exception) {
             // A compaction has replaced a source, or the session that created the index has done the same step.
             if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
@@ -329,7 +389,7 @@ final class DatabaseCompactor {
             return;
         }
         keys.forEach(key -> progress.blockedUntilNanos.put(key, Long.MAX_VALUE));
-        boolean backsOff = kind != TaskKind.SEAL && kind != TaskKind.FLUSH;
+        boolean backsOff = !getPool(kind).equals(flushPool);
         getPool(kind).startTask(() -> {
             long startNanos = ticker.read();
             long delayNanos = RETRY_DELAY.toNanos();
@@ -362,18 +422,18 @@ final class DatabaseCompactor {
 
     private RewritePool getPool(TaskKind kind) {
         return switch (kind) {
-            case SEAL, FLUSH -> flushPool;
+            case SEAL, FLUSH, REFRESH -> flushPool;
             case COMPACT -> compactionPool;
             case MATERIALIZE -> materializationPool;
             case INDEX -> indexPool;
+            case PROJECTION_BUILD, PROJECTION_MERGE -> projectionPool;
         };
     }
 
     /** Returns {@code writer} as a task that is suspended if it ends nodes. {@code key} has its first input row id, or its index layout. */
     private Supplier<TransactionChanges> recordAttempts(
-            TaskKey key, DatabaseState state, long tableId, Supplier<TransactionChanges> writer) {
-        TableDefinition table = state.getTable(tableId).getDefinition();
-        String name = "%s/%d-%s-%d".formatted(database.getId(), tableId, key.kind(), key.id());
+            TaskKey key, TableDefinition table, Supplier<TransactionChanges> writer) {
+        String name = "%s/%d-%s-%d".formatted(database.getId(), table.id(), key.kind(), key.id());
         String description = "%s of table %s.%s in database %s"
                 .formatted(key.kind().describeTask(), table.schemaName(), table.name(), database.getName());
         return () -> attempts.runTask(name, description, writer);
@@ -426,8 +486,7 @@ final class DatabaseCompactor {
                     : new PreparedRewrite(
                             recordAttempts(
                                     new TaskKey(kind, inputs.getFirst().data().getFirstRowId()),
-                                    state,
-                                    tableId,
+                                    state.getTable(tableId).getDefinition(),
                                     kind == TaskKind.MATERIALIZE
                                             ? Changes.prepareMaterialization(state, tableId, inputs)
                                             : Changes.prepareRewrite(state, tableId, inputs)),

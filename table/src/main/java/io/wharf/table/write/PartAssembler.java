@@ -11,9 +11,11 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyCheck;
 import io.wharf.table.proto.PartTarget;
+import io.wharf.table.proto.ProjectionDelta;
 import io.wharf.table.proto.WrittenPart;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
@@ -51,6 +53,8 @@ public final class PartAssembler {
 
     /** Uploaded copies of in-memory rows, which would otherwise travel in every request that reads them. */
     private final Map<ChunkKey, List<StoredFile>> storedChunks = new ConcurrentHashMap<>();
+
+    private final Map<Integer, ProjectionDelta> deltasByPartIndex = new TreeMap<>();
 
     private TableState masked;
     private TableState staged;
@@ -170,6 +174,7 @@ public final class PartAssembler {
     public boolean addPart(int partIndex, ByteString bytes) {
         WrittenPart part = parsePart(bytes);
         filesByPartIndex.put(partIndex, part.getFilesList());
+        deltasByPartIndex.put(partIndex, part.getProjectionDelta());
         return deletes.deleteRows(RowIdSet.decodeSet(part.getDeletedAddresses()));
     }
 
@@ -234,7 +239,11 @@ public final class PartAssembler {
         Workspace target = hasPartialFiles
                 ? workspace.recordBaseVersion(original.getDefinition().id())
                 : workspace;
-        return target.withWrite(staged, MaskEdits.findDeletedIds(masked, original))
+        TableState table = ProjectionDeltas.addParts(
+                workspace.describeWrite(original.getDefinition().id()),
+                staged,
+                List.copyOf(deltasByPartIndex.values()));
+        return target.withWrite(table, MaskEdits.findDeletedIds(masked, original))
                 .recordStepKeys(workspace, masked);
     }
 

@@ -16,6 +16,7 @@ import io.wharf.table.key.KeyBatch;
 import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.partial.PartialUpdate;
 import io.wharf.table.partial.RowResolver;
+import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
@@ -272,12 +273,20 @@ public final class TableWriter implements AutoCloseable {
 
     /** Uploads all rows, and returns the changes for {@link PartAssembler#addPart}. It does not check the keys. */
     public ByteString finishPart() {
-        return WrittenPart.newBuilder()
+        TableState masked = deletes.buildTable();
+        WrittenPart.Builder part = WrittenPart.newBuilder()
                 .addAllFiles(fileWriter.finishFiles())
-                .setDeletedAddresses(MaskEdits.findDeletedAddresses(deletes.buildTable(), original)
-                        .encodeSet())
-                .build()
-                .toByteString();
+                .setDeletedAddresses(
+                        MaskEdits.findDeletedAddresses(masked, original).encodeSet());
+        if (!original.getProjections().isEmpty()) {
+            SegmentTree committed = masked.getTree();
+            for (TableSegment segment : masked.listSegments(RowIdSpace.STAGED)) {
+                committed = committed.removeSegment(segment);
+            }
+            part.setProjectionDelta(ProjectionDeltas.uploadPart(
+                    workspace.getUploadScope(), original.getTree(), stageFiles(masked.withTree(committed))));
+        }
+        return part.build().toByteString();
     }
 
     /** Abandons the write if it is not finished. */

@@ -25,6 +25,7 @@ import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.partial.BaseUsage;
+import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.projection.state.StagedWrite;
 import io.wharf.table.proto.RelationPrecondition;
@@ -301,6 +302,9 @@ public final class Workspace {
                 sourceVersions.put(file.getObjectKey(), source.base.getVersion());
             }
         }
+        if (!omitsDeadValues && !sourceVersions.isEmpty()) {
+            target = ProjectionDeltas.shareRuns(scope, sourceTable, target);
+        }
         StagedTable staged = new StagedTable(
                 StagedDeletes.EMPTY,
                 true,
@@ -376,7 +380,7 @@ public final class Workspace {
         return relationIds;
     }
 
-    /** Returns, by table id, the ids of the index layouts that the changes add to altered tables. */
+    /** Returns, by table id, the ids of the index and projection layouts that the changes add to altered tables. */
     public Multimap<Long, Long> listNewIndexLayouts() {
         ImmutableSetMultimap.Builder<Long, Long> layoutIds = ImmutableSetMultimap.builder();
         for (SchemaChange change : schemaChanges) {
@@ -387,6 +391,11 @@ public final class Workspace {
                         .map(index -> index.layout().getId())
                         .filter(layoutId ->
                                 committed == null || committed.getIndexes().findIndex(layoutId) == null)
+                        .forEach(layoutId -> layoutIds.put(table.id(), layoutId));
+                ProjectionLayout.listLayouts(view.getTableState(table.id()).getDefinition()).stream()
+                        .map(ProjectionLayout::getId)
+                        .filter(layoutId ->
+                                committed == null || !committed.getProjections().hasLayout(layoutId))
                         .forEach(layoutId -> layoutIds.put(table.id(), layoutId));
             }
         }
@@ -479,7 +488,12 @@ public final class Workspace {
                         ? SegmentTree.EMPTY
                         : base.getTableState(tableId).getTree(),
                 table,
-                staged.deletes());
+                staged.deletes(),
+                !staged.sourceVersions().isEmpty()
+                        && table.listSegments(RowIdSpace.STAGED).stream()
+                                .anyMatch(segment -> segment.getLiveRowCount() > 0
+                                        && segment.getRows() instanceof StoredFile file
+                                        && staged.sourceVersions().containsKey(file.getObjectKey())));
     }
 
     private ConcurrentReferences createReferences() {

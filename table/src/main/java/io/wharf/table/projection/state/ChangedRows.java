@@ -4,6 +4,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.RowReader;
+import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableSegment;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,23 +13,24 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Rows of one segment that a delta adds or removes.
+ * Rows of one segment of {@code tree} that a delta adds or removes.
  *
  * @param positions computes the {@code rowCount} ascending positions, which for all segments of a bulk write would not fit in memory
  */
-record ChangedRows(TableSegment segment, boolean isAdded, int rowCount, Supplier<int[]> positions) {
+record ChangedRows(SegmentTree tree, TableSegment segment, boolean isAdded, int rowCount, Supplier<int[]> positions) {
     /** From this share of a file's rows on, a scan is faster than reads by position. */
     private static final int SCAN_DIVISOR = 16;
 
     private static final int MAX_SLICE_ROW_COUNT = 1 << 16;
     private static final int MAX_SLICE_BYTES = 4 << 20;
 
-    static ChangedRows selectPositions(TableSegment segment, boolean isAdded, int[] positions) {
-        return new ChangedRows(segment, isAdded, positions.length, () -> positions);
+    static ChangedRows selectPositions(SegmentTree tree, TableSegment segment, boolean isAdded, int[] positions) {
+        return new ChangedRows(tree, segment, isAdded, positions.length, () -> positions);
     }
 
-    static ChangedRows addLiveRows(TableSegment segment) {
+    static ChangedRows addLiveRows(SegmentTree tree, TableSegment segment) {
         return new ChangedRows(
+                tree,
                 segment,
                 true,
                 segment.getLiveRowCount(),
@@ -39,15 +41,18 @@ record ChangedRows(TableSegment segment, boolean isAdded, int rowCount, Supplier
         return changes.stream().mapToLong(ChangedRows::rowCount).sum();
     }
 
-    long estimateSizeBytes(List<ColumnDefinition> columns) {
-        return rowCount * estimateRowBytes(columns);
+    static long estimateSizeBytes(List<ChangedRows> changes, List<ColumnDefinition> columns) {
+        return changes.stream()
+                .mapToLong(rows -> rows.rowCount * estimateRowBytes(rows.segment, columns))
+                .sum();
     }
 
     /** Passes {@code columns} of the rows to {@code consumer}, in batches of bounded size. */
     void forEachBatch(List<ColumnDefinition> columns, Consumer<RowBatch> consumer) {
         if (rowCount < segment.getRowCount() / SCAN_DIVISOR) {
             int[] selected = positions.get();
-            int sliceRowCount = Math.clamp(MAX_SLICE_BYTES / estimateRowBytes(columns), 1, MAX_SLICE_ROW_COUNT);
+            int sliceRowCount =
+                    Math.clamp(MAX_SLICE_BYTES / estimateRowBytes(segment, columns), 1, MAX_SLICE_ROW_COUNT);
             for (int start = 0; start < rowCount; start += sliceRowCount) {
                 consumer.accept(RowReader.readPositions(
                         segment.asSegment().data(),
@@ -74,7 +79,7 @@ record ChangedRows(TableSegment segment, boolean isAdded, int rowCount, Supplier
         return segment.readRows(columns, 0, selected::get);
     }
 
-    private long estimateRowBytes(List<ColumnDefinition> columns) {
+    static long estimateRowBytes(TableSegment segment, List<ColumnDefinition> columns) {
         long rowBytes = 0;
         for (ColumnDefinition column : columns) {
             rowBytes += Long.BYTES + segment.asSegment().data().estimateLargeValueBytes(column);

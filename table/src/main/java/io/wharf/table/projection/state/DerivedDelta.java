@@ -5,6 +5,7 @@ import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.proto.ProjectionDelta;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableState;
+import io.wharf.table.write.UploadScope;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,10 @@ record DerivedDelta(
 
     DerivedDelta withContent(ProjectionDelta newStored, InlineRows newInline) {
         return new DerivedDelta(layouts, columns, base, view, deletes, newStored, newInline);
+    }
+
+    RunUploader createUploader(UploadScope scope) {
+        return new RunUploader(scope, layouts, columns);
     }
 
     /** Returns whether both deltas are for the same projections, and read the same values from any segment. */

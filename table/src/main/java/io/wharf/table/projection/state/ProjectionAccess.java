@@ -1,13 +1,20 @@
 package io.wharf.table.projection.state;
 
+import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.TableStorage;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.ProjectionReader;
+import io.wharf.table.projection.run.ProjectionRun;
+import io.wharf.table.projection.run.RunReader;
 import io.wharf.table.projection.run.RunRecords;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionRunRecord;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,14 +34,53 @@ public final class ProjectionAccess {
             long sizeBytes,
             long pendingRowCount) {}
 
+    /** Each query of a transaction sorts its uncommitted changes again. */
+    private static final int MAX_UNCOMMITTED_ROW_COUNT = 50_000;
+
+    private static final long MAX_UNCOMMITTED_BYTES = 16 << 20;
+
     private ProjectionAccess() {}
 
     /**
-     * Returns a reader whose rows equal those of {@code table}, uncommitted ones included. Returns empty while the projection is
+     * Returns a reader whose rows equal those of {@code table} of {@code snapshot}, uncommitted ones included. Returns empty while the projection is
      * incomplete, and if the uncommitted changes are large.
      */
-    public static Optional<ProjectionReader> findReader(TableSnapshot table, ProjectionLayout layout) {
-        return Optional.empty();
+    @SuppressWarnings("ReferenceEquality")
+    public static Optional<ProjectionReader> findReader(
+            DatabaseSnapshot snapshot, TableSnapshot table, ProjectionLayout layout) {
+        if (!(table instanceof TableState state)) {
+            return Optional.empty();
+        }
+        TableProjections projections = state.getProjections();
+        StoredProjection projection = projections.findProjection(layout.getId());
+        if (projection == null || !projection.isComplete()) {
+            return Optional.empty();
+        }
+        TableStorage storage = ((DatabaseState) snapshot).getStorage();
+        List<ProjectionRun> runs = new ArrayList<>(projection.runs().getRuns());
+        if (state.getTree() != projections.getAnchor()) {
+            Optional<InlineRows> uncommitted = readDifference(storage, state, projection.layout());
+            if (uncommitted.isEmpty()) {
+                return Optional.empty();
+            }
+            runs.add(uncommitted.get().createRun(projection.layout()));
+        }
+        runs.addAll(projection.pendingRuns().getRuns(storage, projection.layout(), projection.pending()));
+        return Optional.of(new RunReader(storage, projection.layout().getShape(), runs));
+    }
+
+    /** Returns the rows of {@code table} minus those of its anchor, or empty if they are too many. */
+    private static Optional<InlineRows> readDifference(
+            TableStorage storage, TableState table, ProjectionLayout layout) {
+        TreeDifferences differences = new TreeDifferences(table);
+        SegmentTree anchor = table.getProjections().getAnchor();
+        if (differences.estimateRowCount(anchor, table.getTree()) > MAX_UNCOMMITTED_ROW_COUNT) {
+            return Optional.empty();
+        }
+        List<ChangedRows> changes = differences.listChanges(anchor, table.getTree());
+        return ChangedRows.estimateSizeBytes(changes, layout.getInputColumns()) > MAX_UNCOMMITTED_BYTES
+                ? Optional.empty()
+                : Optional.of(InlineRows.readRows(storage, table, layout.getInputColumns(), changes));
     }
 
     /** {@code layout} is one of {@code table}. It reads no storage. */
@@ -42,7 +88,7 @@ public final class ProjectionAccess {
         StoredProjection projection =
                 Objects.requireNonNull(((TableState) table).getProjections().findProjection(layout.getId()));
         ProjectionBuild build = projection.build();
-        List<ProjectionRunRecord> runs = projection.runs().getRuns();
+        List<ProjectionRunRecord> runs = projection.runs().getRecords();
         double builtFraction = build == null ? 0 : (double) build.getReadRowCount() / build.getRowCount();
         return new Status(
                 projection.isComplete(),
@@ -52,6 +98,6 @@ public final class ProjectionAccess {
                 StoredRuns.listObjects(runs).stream()
                         .mapToLong(ObjectReference::getSizeBytes)
                         .sum(),
-                projection.pending().rowCount());
+                projection.pending().getRowCount());
     }
 }

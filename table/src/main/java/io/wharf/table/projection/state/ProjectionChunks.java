@@ -59,11 +59,11 @@ public final class ProjectionChunks {
                 .setLayoutId(projection.layout().getId())
                 .setIsIncomplete(!projection.isComplete())
                 .setEditCount(projection.editCount())
-                .setFirstPendingNumber(projection.pending().firstNumber());
+                .setFirstPendingNumber(projection.pending().getFirstNumber());
         if (projection.build() != null) {
             record.setBuild(projection.build());
         }
-        for (ProjectionRunRecord run : projection.runs().getRuns()) {
+        for (ProjectionRunRecord run : projection.runs().getRecords()) {
             if (run.getPartsCount() <= MAX_ROOT_PART_COUNT) {
                 record.getContentBuilder().addRuns(run);
                 continue;
@@ -78,7 +78,7 @@ public final class ProjectionChunks {
         }
         ProjectionContent.Builder content = ProjectionContent.newBuilder();
         long sizeBytes = 0;
-        for (PendingRows delta : projection.pending().deltas()) {
+        for (PendingRows delta : projection.pending().getDeltas()) {
             content.addPendingRows(delta);
             sizeBytes += delta.getSerializedSize();
             if (sizeBytes >= PENDING_BYTES_PER_CHUNK) {
@@ -126,10 +126,11 @@ public final class ProjectionChunks {
         }
         return new StoredProjection(
                 empty.layout(),
-                new StoredRuns(List.copyOf(runsById.values())),
+                empty.runs().replaceRecords(List.copyOf(runsById.values())),
                 pending,
                 !record.getIsIncomplete(),
                 record.hasBuild() ? record.getBuild() : null,
-                record.getEditCount());
+                record.getEditCount(),
+                empty.pendingRuns());
     }
 }

@@ -1,23 +1,27 @@
 package io.wharf.table.projection.state;
 
 import io.wharf.common.FormatFeature;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableStorage;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.partial.RowResolver;
 import io.wharf.table.proto.ProjectionDelta;
-import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
+import io.wharf.table.write.UploadScope;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +49,7 @@ public final class ProjectionDeltas {
         DerivedDelta delta = deriveDelta(
                 staged,
                 deltasByTableId.getOrDefault(
-                        write.getTableId(), staged.view().getProjections().getStagedDelta()),
-                write.getFilesList().stream().anyMatch(SegmentRecord::hasSourceVersion));
+                        write.getTableId(), staged.view().getProjections().getStagedDelta()));
         if (delta == null) {
             return write.toBuilder()
                     .setProjectionDelta(ProjectionDelta.newBuilder().setDiscardsContent(true))
@@ -64,26 +67,89 @@ public final class ProjectionDeltas {
         return write.toBuilder().setProjectionDelta(encoded).build();
     }
 
-    /** Returns null if the delta would have to be computed from shared files, whose commit must not depend on their size. */
-    private @Nullable DerivedDelta deriveDelta(
-            StagedWrite staged, @Nullable DerivedDelta previous, boolean sharesFiles) {
-        DerivedDelta empty = DerivedDelta.createEmpty(staged.view());
+    /** Uploads the delta of one part of a distributed write. {@code view} has its new files and its deletes of committed rows. */
+    public static ProjectionDelta uploadPart(UploadScope scope, SegmentTree committed, TableState view) {
+        RunUploader uploader = DerivedDelta.createEmpty(view).createUploader(scope);
+        return uploader.mergeUploads(
+                uploader.uploadRows(TreeDifferences.listStagedRows(committed, view.getTree()), InlineRows.EMPTY));
+    }
+
+    /**
+     * Returns {@code after} with the deltas of the {@code parts} that have turned {@code before} into it, so that its commit does not
+     * read their rows again.
+     */
+    public static TableState addParts(StagedWrite before, TableState after, List<ProjectionDelta> parts) {
+        TableProjections projections = before.view().getProjections();
+        DerivedDelta earlier =
+                projections.isEmpty() ? null : new ProjectionDeltas().deriveDelta(before, projections.getStagedDelta());
+        if (earlier == null) {
+            return after;
+        }
+        // A part omits the uncommitted rows that it deletes, so the earlier ones keep their masks here.
+        SegmentTree view = after.getTree();
+        for (TableSegment segment : view.listSegments(
+                RowIdSpace.STAGED.firstId, before.view().getCounters().nextStagedId())) {
+            view = view.removeSegment(segment);
+        }
+        for (TableSegment segment : listStagedFiles(earlier.view())) {
+            view = view.putSegment(segment);
+        }
+        RunUploader uploader = earlier.createUploader(before.scope());
+        ProjectionDelta sum = uploader.mergeUploads(uploader.sumUploads(
+                Stream.concat(Stream.of(earlier.stored()), parts.stream()).toList()));
+        return after.withProjections(projections.withStagedDelta(
+                earlier.withContent(sum, earlier.inline()).withTrees(before.committed(), view, new Object())));
+    }
+
+    /** Returns {@code target}, which shares the files of {@code source}, with the runs of {@code source} if those serve all its projections. */
+    public static TableState shareRuns(UploadScope scope, TableState source, TableState target) {
+        DerivedDelta empty = DerivedDelta.createEmpty(target);
+        TableProjections projections = source.getProjections();
+        if (projections.isEmpty()
+                || projections.getAnchor().size() == 0
+                || !projections.listIncompleteLayoutIds().isEmpty()
+                || !empty.hasSameLayouts(DerivedDelta.createEmpty(source))) {
+            return target;
+        }
+        ProjectionDelta.Builder shared = ProjectionDelta.newBuilder()
+                .setUploadedAddedRowCount(projections.getAnchor().listSegments().stream()
+                        .mapToLong(TableSegment::getLiveRowCount)
+                        .sum());
+        for (StoredProjection projection : projections.listProjections()) {
+            long layoutId = projection.layout().getId();
+            shared.addSharedBuilder()
+                    .setLayoutId(layoutId)
+                    .addAllRuns(projection.runs().getRecords());
+            shared.addUploadsBuilder()
+                    .setLayoutId(layoutId)
+                    .addAllRuns(ProjectionMaintenance.writePendingRows(
+                            scope, projection, projection.pending().getEndNumber()));
+        }
+        return target.withProjections(target.getProjections()
+                .withStagedDelta(empty.withContent(shared.build(), InlineRows.EMPTY)
+                        .withTrees(SegmentTree.EMPTY, projections.getAnchor(), new Object())));
+    }
+
+    /** Returns null if it would have to read many rows of shared files, since the time of a clone must not depend on its size. */
+    private @Nullable DerivedDelta deriveDelta(StagedWrite staged, @Nullable DerivedDelta previous) {
+        DerivedDelta start = DerivedDelta.createEmpty(staged.view());
         SegmentTree view = staged.removeInlineRows();
         List<ChangedRows> changes = TreeDifferences.listStagedRows(staged.committed(), view);
-        DerivedDelta start = empty;
+        long rowCount = ChangedRows.countRows(changes);
         // Only the source version of a shared file protects shared runs from garbage collection.
-        if (previous != null
-                && previous.hasSameLayouts(empty)
-                && sharesFiles == (previous.stored().getSharedCount() > 0)) {
-            long rowCount = ChangedRows.countRows(changes);
-            Optional<List<ChangedRows>> corrections =
-                    findCorrections(previous, staged, view).filter(rows -> ChangedRows.countRows(rows) < rowCount);
-            start = corrections.isPresent() ? previous : empty;
-            changes = corrections.orElse(changes);
+        Optional<List<ChangedRows>> corrections = previous != null
+                        && previous.hasSameLayouts(start)
+                        && (staged.sharesFiles() || previous.stored().getSharedCount() == 0)
+                ? findCorrections(previous, staged, view).filter(rows -> ChangedRows.countRows(rows) < rowCount)
+                : Optional.empty();
+        if (corrections.isPresent()) {
+            start = Objects.requireNonNull(previous);
+        } else if (staged.sharesFiles()
+                && rowCount > staged.scope().storage().getOptions().fileRowCount()) {
+            return null;
         }
-        return sharesFiles && start.stored().getSharedCount() == 0
-                ? null
-                : addChanges(staged, start, changes).withTrees(staged.committed(), view, staged.deletes());
+        return addChanges(staged, start, corrections.orElse(changes))
+                .withTrees(staged.committed(), view, staged.deletes());
     }
 
     /** Returns empty if they do not fit in memory. */
@@ -112,19 +178,24 @@ public final class ProjectionDeltas {
             sizeBytes +=
                     other.getKey() == tableId ? 0 : other.getValue().inline().computeSizeBytes();
         }
-        for (ChangedRows rows : changes) {
-            sizeBytes += rows.estimateSizeBytes(delta.columns());
-        }
-        int inlineRowLimit = staged.scope().storage().getOptions().inlineRowLimit();
+        sizeBytes += ChangedRows.estimateSizeBytes(changes, delta.columns());
+        TableStorage storage = staged.scope().storage();
+        int inlineRowLimit = storage.getOptions().inlineRowLimit();
         if (sizeBytes <= MAX_INLINE_BYTES
                 && delta.inline().countRows() + ChangedRows.countRows(changes)
                         <= (long) INLINE_ROW_FACTOR * inlineRowLimit) {
+            List<RowBatch> cached = new ArrayList<>();
+            List<ChangedRows> unread = storage.getRemovedRows().takeRows(staged.view(), changes, cached);
             return delta.withContent(
                     delta.stored(),
-                    delta.inline().addRows(InlineRows.readRows(staged.scope().storage(), delta.columns(), changes)));
+                    delta.inline()
+                            .addRows(new InlineRows(List.of(), cached))
+                            .addRows(InlineRows.readRows(storage, staged.view(), delta.columns(), unread)));
         }
+        RunUploader uploader = delta.createUploader(staged.scope());
+        ProjectionDelta uploaded = uploader.uploadRows(changes, delta.inline());
         return delta.withContent(
-                ProjectionDelta.newBuilder().setDiscardsContent(true).build(), InlineRows.EMPTY);
+                uploader.mergeUploads(uploader.sumUploads(List.of(delta.stored(), uploaded))), InlineRows.EMPTY);
     }
 
     private static List<TableSegment> listStagedFiles(SegmentTree view) {

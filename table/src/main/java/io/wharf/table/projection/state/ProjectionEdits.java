@@ -4,7 +4,6 @@ import io.wharf.table.projection.run.RunRecords;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionEdit;
-import io.wharf.table.proto.ProjectionPart;
 import io.wharf.table.state.TableState;
 import java.util.List;
 import java.util.Objects;
@@ -21,11 +20,11 @@ public final class ProjectionEdits {
                 && switch (edit.getKindCase()) {
                     case REFRESH ->
                         edit.getRefresh().getFirstNumber()
-                                == projection.pending().firstNumber();
+                                == projection.pending().getFirstNumber();
                     case BUILD_START -> edit.getBuildStart().getEditCount() == projection.editCount();
                     case BUILD_STEP -> projection.build() != null && isAtEnd(edit.getBuildStep(), projection.build());
                     case MERGE_STEP ->
-                        RunRecords.applyStep(projection.runs().getRuns(), edit.getMergeStep())
+                        RunRecords.applyStep(projection.runs().getRecords(), edit.getMergeStep())
                                 .isPresent();
                     case KIND_NOT_SET -> false;
                 };
@@ -41,7 +40,7 @@ public final class ProjectionEdits {
     public static List<ObjectReference> listObjects(ProjectionEdit edit) {
         return Stream.concat(
                         StoredRuns.listObjects(edit.getRunsList()).stream(),
-                        edit.getMergeStep().getOutputPartsList().stream().map(ProjectionPart::getObject))
+                        RunRecords.listObjects(edit.getMergeStep()).stream())
                 .toList();
     }
 
@@ -56,10 +55,12 @@ public final class ProjectionEdits {
         StoredRuns runs = projection.runs();
         PendingList pending = projection.pending();
         return switch (edit.getKindCase()) {
-            case REFRESH ->
-                projection.withContent(
+            case REFRESH -> {
+                projection.pendingRuns().releaseBefore(pending.getFirstNumber());
+                yield projection.withContent(
                         runs.addRuns(edit.getRunsList()),
                         pending.removePrefix(edit.getRefresh().getEndNumber()));
+            }
             case BUILD_START -> {
                 ProjectionEdit.BuildStart start = edit.getBuildStart();
                 yield projection

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param isComplete whether the content equals the table. Otherwise it lacks the remaining rows of {@code build}
  * @param build null if the projection is complete, or if its build has not started
  * @param editCount the number of {@link ProjectionEdits} so far
+ * @param pendingRuns a cache that all versions share
  */
 record StoredProjection(
         ProjectionLayout layout,
@@ -17,26 +18,29 @@ record StoredProjection(
         PendingList pending,
         boolean isComplete,
         @Nullable ProjectionBuild build,
-        long editCount) {
+        long editCount,
+        PendingRuns pendingRuns) {
     static StoredProjection createEmpty(ProjectionLayout layout, boolean isComplete) {
-        return new StoredProjection(layout, StoredRuns.EMPTY, PendingList.createEmpty(0), isComplete, null, 0);
+        return new StoredProjection(
+                layout, StoredRuns.EMPTY, PendingList.createEmpty(0), isComplete, null, 0, new PendingRuns());
     }
 
     StoredProjection withLayout(ProjectionLayout newLayout) {
-        return new StoredProjection(newLayout, runs, pending, isComplete, build, editCount);
+        return new StoredProjection(newLayout, runs, pending, isComplete, build, editCount, pendingRuns);
     }
 
     StoredProjection withContent(StoredRuns newRuns, PendingList newPending) {
-        return new StoredProjection(layout, newRuns, newPending, isComplete, build, editCount);
+        return new StoredProjection(layout, newRuns, newPending, isComplete, build, editCount, pendingRuns);
     }
 
     /** The result is complete if {@code newBuild} has no remaining row ids. */
     StoredProjection withBuild(ProjectionBuild newBuild) {
         boolean isFinished = newBuild.getFirstRowId() >= newBuild.getEndRowId();
-        return new StoredProjection(layout, runs, pending, isFinished, isFinished ? null : newBuild, editCount);
+        return new StoredProjection(
+                layout, runs, pending, isFinished, isFinished ? null : newBuild, editCount, pendingRuns);
     }
 
     StoredProjection countEdit() {
-        return new StoredProjection(layout, runs, pending, isComplete, build, editCount + 1);
+        return new StoredProjection(layout, runs, pending, isComplete, build, editCount + 1, pendingRuns);
     }
 }

@@ -4,11 +4,13 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.wharf.table.projection.run.RunRecords;
+import io.wharf.table.projection.run.StoredRun;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionMergeStep;
 import io.wharf.table.proto.ProjectionRunRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /** The stored runs of one projection. Immutable; compared by identity. */
@@ -17,18 +19,33 @@ final class StoredRuns {
 
     private static final int OVERHEAD_BYTES_PER_PART = 300;
 
-    private final List<ProjectionRunRecord> runs;
+    private final List<StoredRun> runs;
+    private final List<ProjectionRunRecord> records;
     private final long heapBytes;
 
-    StoredRuns(List<ProjectionRunRecord> runs) {
-        this.runs = List.copyOf(runs);
-        heapBytes = runs.stream()
+    private StoredRuns(List<StoredRun> runs) {
+        this.runs = runs;
+        records = runs.stream().map(StoredRun::getRecord).toList();
+        heapBytes = records.stream()
                 .mapToLong(run -> run.getSerializedSize() + (long) OVERHEAD_BYTES_PER_PART * run.getPartsCount())
                 .sum();
     }
 
-    List<ProjectionRunRecord> getRuns() {
+    List<StoredRun> getRuns() {
         return runs;
+    }
+
+    List<ProjectionRunRecord> getRecords() {
+        return records;
+    }
+
+    /** Returns the runs of {@code newRecords}. An unchanged one keeps what it has decoded. */
+    StoredRuns replaceRecords(List<ProjectionRunRecord> newRecords) {
+        IdentityHashMap<ProjectionRunRecord, StoredRun> runsByRecord = new IdentityHashMap<>();
+        runs.forEach(run -> runsByRecord.put(run.getRecord(), run));
+        return new StoredRuns(newRecords.stream()
+                .map(record -> runsByRecord.computeIfAbsent(record, StoredRun::new))
+                .toList());
     }
 
     long getHeapBytes() {
@@ -39,18 +56,18 @@ final class StoredRuns {
         if (added.isEmpty()) {
             return this;
         }
-        List<ProjectionRunRecord> all = new ArrayList<>(runs);
+        List<ProjectionRunRecord> all = new ArrayList<>(records);
         added.forEach(run -> all.add(detachMessage(run, ProjectionRunRecord.parser())));
-        return new StoredRuns(all);
+        return replaceRecords(all);
     }
 
     StoredRuns removeRuns(Collection<Long> runIds) {
-        return new StoredRuns(
-                runs.stream().filter(run -> !runIds.contains(run.getId())).toList());
+        return replaceRecords(
+                records.stream().filter(run -> !runIds.contains(run.getId())).toList());
     }
 
     StoredRuns applyStep(ProjectionMergeStep step) {
-        return new StoredRuns(RunRecords.applyStep(runs, detachMessage(step, ProjectionMergeStep.parser()))
+        return replaceRecords(RunRecords.applyStep(records, detachMessage(step, ProjectionMergeStep.parser()))
                 .orElseThrow());
     }
 

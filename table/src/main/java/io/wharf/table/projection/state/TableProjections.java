@@ -66,6 +66,10 @@ public final class TableProjections {
         return projections.isEmpty();
     }
 
+    public boolean hasLayout(long layoutId) {
+        return findProjection(layoutId) != null;
+    }
+
     /** Returns the projections of the table without rows. */
     public TableProjections clearContent() {
         return mapProjections(projection -> StoredProjection.createEmpty(projection.layout(), true))
@@ -79,7 +83,7 @@ public final class TableProjections {
     }
 
     /** Returns the layout ids of the projections that need a build. */
-    public List<Long> listIncompleteLayoutIds() {
+    List<Long> listIncompleteLayoutIds() {
         return projections.stream()
                 .filter(projection -> !projection.isComplete())
                 .map(projection -> projection.layout().getId())
@@ -90,7 +94,7 @@ public final class TableProjections {
     public long computePendingBytes() {
         long sizeBytes = 0;
         for (StoredProjection projection : projections) {
-            sizeBytes += projection.pending().sizeBytes();
+            sizeBytes += projection.pending().getSizeBytes();
         }
         return sizeBytes;
     }
@@ -108,9 +112,9 @@ public final class TableProjections {
     public List<ObjectReference> listObjectsChangedFrom(TableProjections other) {
         Set<ProjectionRunRecord> otherRuns = Sets.newIdentityHashSet();
         other.projections.forEach(
-                projection -> otherRuns.addAll(projection.runs().getRuns()));
+                projection -> otherRuns.addAll(projection.runs().getRecords()));
         return StoredRuns.listObjects(projections.stream()
-                .flatMap(projection -> projection.runs().getRuns().stream())
+                .flatMap(projection -> projection.runs().getRecords().stream())
                 .filter(run -> !otherRuns.contains(run))
                 .toList());
     }

@@ -22,10 +22,11 @@ record TreeDifferences(TableState table) {
         List<ChangedRows> changes = new ArrayList<>();
         for (TableSegment segment : view.subtractTree(committed)) {
             if (segment.getFirstRowId() >= RowIdSpace.STAGED.firstId) {
-                changes.add(ChangedRows.addLiveRows(segment));
+                changes.add(ChangedRows.addLiveRows(view, segment));
             } else {
                 TableSegment original = Objects.requireNonNull(committed.findSegment(segment.getFirstRowId()));
                 changes.add(new ChangedRows(
+                        committed,
                         original,
                         false,
                         original.getLiveRowCount() - segment.getLiveRowCount(),
@@ -89,7 +90,7 @@ record TreeDifferences(TableState table) {
                     subtractSorted(rows.positions(), excludedByFirstRowId.getOrDefault(firstRowId, IntList.of()));
             if (positions.length > 0) {
                 output.add(ChangedRows.selectPositions(
-                        Objects.requireNonNull(tree.findSegment(firstRowId)), isAdded, positions));
+                        tree, Objects.requireNonNull(tree.findSegment(firstRowId)), isAdded, positions));
             }
         }
     }

@@ -1,0 +1,164 @@
+package io.wharf.maintenance.compaction;
+
+import com.google.common.base.Ticker;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.ProjectionBuilder;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.maintenance.compaction.DatabaseCompactor.TaskKey;
+import io.wharf.maintenance.compaction.DatabaseCompactor.TaskKind;
+import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.projection.run.RunMergePolicy;
+import io.wharf.table.projection.state.ProjectionMaintenance;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.DatabaseState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Starts the refreshes, merges and builds of one table's projections. Each projection has at most one refresh and one build at a time,
+ * and any number of merges of different runs. One thread calls {@link #inspectProjections}.
+ */
+final class ProjectionScheduler {
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Fewer pending rows of an idle table cost a node's first query less than another stored run. */
+    private static final long MIN_IDLE_PENDING_BYTES = 128 << 10;
+
+    /** The tasks of the table. Thread-safe, but for {@link #startTask}. */
+    interface Tasks {
+        boolean isBlocked(TaskKey key);
+
+        /** Runs {@code task} in the background, unless the first of {@code keys} is blocked. It blocks all of them meanwhile. */
+        void startTask(List<TaskKey> keys, Runnable task);
+
+        /** Pins a state that has this node's commits. */
+        PinnedSnapshot acquireSnapshot();
+
+        /** Runs {@code writer}, commits its result, and returns the version. */
+        long commitStep(TaskKey key, Supplier<TransactionChanges> writer);
+    }
+
+    private final Database database;
+    private final long tableId;
+    private final Ticker ticker;
+    private long lastPendingBytes;
+    private long pendingChangeNanos;
+
+    ProjectionScheduler(Database database, long tableId, Ticker ticker) {
+        this.database = database;
+        this.tableId = tableId;
+        this.ticker = ticker;
+    }
+
+    /**
+     * Starts the tasks that are due, and returns whether one may become due without a commit.
+     *
+     * @param causesPressure whether this many pending bytes are a major share of a tail that is near its limit
+     */
+    boolean inspectProjections(DatabaseState state, Tasks tasks, LongPredicate causesPressure) {
+        List<ProjectionMaintenance> projections = ProjectionMaintenance.listProjections(state, tableId);
+        long pendingBytes = projections.stream()
+                .mapToLong(ProjectionMaintenance::getPendingBytes)
+                .sum();
+        if (pendingBytes != lastPendingBytes) {
+            lastPendingBytes = pendingBytes;
+            pendingChangeNanos = ticker.read();
+        }
+        boolean isLarge = pendingBytes >= MIN_IDLE_PENDING_BYTES;
+        boolean refreshesAll = causesPressure.test(pendingBytes)
+                || (isLarge && ticker.read() - pendingChangeNanos > IDLE_TIMEOUT.toNanos());
+        Predicate<ProjectionMaintenance> needsRefresh =
+                projection -> projection.isRefreshDue() || (refreshesAll && projection.getPendingBytes() > 0);
+        boolean hasBusyRuns = false;
+        for (ProjectionMaintenance projection : projections) {
+            if (needsRefresh.test(projection)) {
+                startRefresh(projection.getLayoutId(), needsRefresh, tasks);
+            }
+            if (!projection.isComplete()) {
+                startBuild(projection.getLayoutId(), tasks);
+            }
+            Set<Long> busyRunIds = projection.listRunIds().stream()
+                    .filter(runId -> tasks.isBlocked(createMergeKey(runId)))
+                    .collect(Collectors.toSet());
+            hasBusyRuns |= !busyRunIds.isEmpty();
+            projection.chooseMerge(busyRunIds).ifPresent(merge -> startMerge(projection.getLayoutId(), merge, tasks));
+        }
+        return isLarge || hasBusyRuns;
+    }
+
+    private void startRefresh(long layoutId, Predicate<ProjectionMaintenance> needsRefresh, Tasks tasks) {
+        TaskKey key = new TaskKey(TaskKind.REFRESH, layoutId);
+        tasks.startTask(List.of(key), () -> {
+            var _ = tryCommitStep(
+                    key,
+                    layoutId,
+                    tasks,
+                    projection ->
+                            needsRefresh.test(projection) ? Optional.of(projection::writeRefresh) : Optional.empty());
+        });
+    }
+
+    private void startMerge(long layoutId, RunMergePolicy.Merge merge, Tasks tasks) {
+        TaskKey key = createMergeKey(merge.inputIds().getLast());
+        tasks.startTask(
+                merge.getRunIds().stream()
+                        .map(ProjectionScheduler::createMergeKey)
+                        .toList(),
+                () -> {
+                    boolean hasAdvanced = true;
+                    while (hasAdvanced && !Thread.currentThread().isInterrupted()) {
+                        hasAdvanced =
+                                tryCommitStep(key, layoutId, tasks, projection -> projection.findMergeStep(merge));
+                    }
+                });
+    }
+
+    private void startBuild(long layoutId, Tasks tasks) {
+        TaskKey key = new TaskKey(TaskKind.PROJECTION_BUILD, layoutId);
+        tasks.startTask(List.of(key), () -> {
+            try (ProjectionBuilder builder = new ProjectionBuilder(
+                    database,
+                    tableId,
+                    layoutId,
+                    IndexMaintenance.BuildOrder.NEWEST_FIRST,
+                    step -> tasks.commitStep(key, step))) {
+                boolean isIncomplete = true;
+                while (isIncomplete && !Thread.currentThread().isInterrupted()) {
+                    isIncomplete = builder.advanceBuild();
+                }
+            }
+        });
+    }
+
+    /** Returns false if the newest state has no step, or if a statement has done the same step or has altered the table. */
+    private boolean tryCommitStep(
+            TaskKey key,
+            long layoutId,
+            Tasks tasks,
+            Function<ProjectionMaintenance, Optional<Supplier<TransactionChanges>>> findStep) {
+        try (PinnedSnapshot pin = tasks.acquireSnapshot()) {
+            return ProjectionMaintenance.findProjection(pin.getState(), tableId, layoutId)
+                    .flatMap(findStep)
+                    .map(step -> tasks.commitStep(key, step))
+                    .isPresent();
+        } catch (WharfException exception) {
+            if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                throw exception;
+            }
+            return false;
+        }
+    }
+
+    private static TaskKey createMergeKey(long runId) {
+        return new TaskKey(TaskKind.PROJECTION_MERGE, runId);
+    }
+}

@@ -1,0 +1,233 @@
+package io.wharf.table.projection.state;
+
+import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableStorage;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.IndexMaintenance.BuildOrder;
+import io.wharf.table.projection.ProjectionLayout;
+import io.wharf.table.projection.ProjectionShape;
+import io.wharf.table.projection.run.RunMergePolicy;
+import io.wharf.table.projection.run.RunMerger;
+import io.wharf.table.projection.run.RunWriter;
+import io.wharf.table.proto.ProjectionBuild;
+import io.wharf.table.proto.ProjectionEdit;
+import io.wharf.table.proto.ProjectionPart;
+import io.wharf.table.proto.ProjectionRunRecord;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
+import io.wharf.table.write.Changes;
+import io.wharf.table.write.UploadScope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the commits that refresh, merge and build one projection in {@code state}, which is pinned until they are committed. None of
+ * them conflicts with a write.
+ */
+public final class ProjectionMaintenance {
+    private static final int MAX_REFRESHED_GROUP_COUNT = 16;
+
+    /** Bounds the work that a restart discards. */
+    private static final int BUILD_FILES_PER_THREAD = 4;
+
+    /** No query reads an incomplete projection, so its merges wait for many inputs, which rewrites an entry less often. */
+    private static final int MAX_INCOMPLETE_RUN_COUNT = 64;
+
+    private final DatabaseState state;
+    private final TableState table;
+    private final StoredProjection projection;
+
+    private ProjectionMaintenance(DatabaseState state, TableState table, StoredProjection projection) {
+        this.state = state;
+        this.table = table;
+        this.projection = projection;
+    }
+
+    /** Returns an instance for each projection of the table {@code tableId}, which need not exist. */
+    public static List<ProjectionMaintenance> listProjections(DatabaseState state, long tableId) {
+        TableState table = state.findTableState(tableId);
+        return table == null
+                ? List.of()
+                : table.getProjections().listProjections().stream()
+                        .map(projection -> new ProjectionMaintenance(state, table, projection))
+                        .toList();
+    }
+
+    public static Optional<ProjectionMaintenance> findProjection(DatabaseState state, long tableId, long layoutId) {
+        return listProjections(state, tableId).stream()
+                .filter(projection -> projection.getLayoutId() == layoutId)
+                .findFirst();
+    }
+
+    public long getLayoutId() {
+        return projection.layout().getId();
+    }
+
+    public boolean isComplete() {
+        return projection.isComplete();
+    }
+
+    /** Returns null if the projection is complete, or if its build has not started. */
+    public @Nullable ProjectionBuild getBuild() {
+        return projection.build();
+    }
+
+    public long getPendingBytes() {
+        return projection.pending().getSizeBytes();
+    }
+
+    public List<Long> listRunIds() {
+        return projection.runs().getRecords().stream()
+                .map(ProjectionRunRecord::getId)
+                .toList();
+    }
+
+    /** Returns whether enough rows are pending for a run. */
+    public boolean isRefreshDue() {
+        return projection.pending().findGroupEnd(PendingList.getGroupWeight(state.getStorage()), 1)
+                > projection.pending().getFirstNumber();
+    }
+
+    /** Uploads the run of the full groups of pending rows, or of all pending rows if no group is full. */
+    public TransactionChanges writeRefresh() {
+        PendingList pending = projection.pending();
+        long groupEnd = pending.findGroupEnd(PendingList.getGroupWeight(state.getStorage()), MAX_REFRESHED_GROUP_COUNT);
+        long endNumber = groupEnd > pending.getFirstNumber() ? groupEnd : pending.getEndNumber();
+        ProjectionEdit.Builder edit =
+                ProjectionEdit.newBuilder().addAllRuns(writePendingRows(state.getUploadScope(), projection, endNumber));
+        edit.getRefreshBuilder().setFirstNumber(pending.getFirstNumber()).setEndNumber(endNumber);
+        return createCommit(edit);
+    }
+
+    /** Uploads the run of the pending deltas before {@code endNumber}, unless all their entries cancel. */
+    static List<ProjectionRunRecord> writePendingRows(UploadScope scope, StoredProjection projection, long endNumber) {
+        ProjectionLayout layout = projection.layout();
+        try (RunWriter writer = new RunWriter(scope, layout.getShape(), _ -> {})) {
+            for (long number = projection.pending().getFirstNumber(); number < endNumber; number++) {
+                writer.addRows(projection
+                        .pending()
+                        .decodeRows(layout, number, number + 1)
+                        .computeEntries(layout));
+            }
+            return writer.finishRun().stream().toList();
+        }
+    }
+
+    /** See {@link RunMergePolicy#chooseMerge}. */
+    public Optional<RunMergePolicy.Merge> chooseMerge(Set<Long> busyRunIds) {
+        List<ProjectionRunRecord> runs = projection.runs().getRecords();
+        return projection.isComplete() || runs.size() - busyRunIds.size() >= MAX_INCOMPLETE_RUN_COUNT
+                ? RunMergePolicy.chooseMerge(runs, busyRunIds)
+                : Optional.empty();
+    }
+
+    /** Returns the task that uploads the next step of {@code merge}, or empty if the merge has ended or another one has taken an input. */
+    public Optional<Supplier<TransactionChanges>> findMergeStep(RunMergePolicy.Merge merge) {
+        List<Long> runIds = listRunIds();
+        List<Long> inputIds = projection.runs().getRecords().stream()
+                .filter(run -> run.getId() == merge.outputId())
+                .findFirst()
+                .map(output -> output.getInputIdsList().stream()
+                        .filter(runIds::contains)
+                        .toList())
+                .orElse(merge.inputIds());
+        return inputIds.isEmpty() || !runIds.containsAll(inputIds)
+                ? Optional.empty()
+                : Optional.of(() -> writeMergeStep(new RunMergePolicy.Merge(inputIds, merge.outputId())));
+    }
+
+    private TransactionChanges writeMergeStep(RunMergePolicy.Merge merge) {
+        TableStorage storage = state.getStorage();
+        ProjectionShape shape = projection.layout().getShape();
+        RunMerger.Plan plan = RunMerger.planStep(
+                storage,
+                shape,
+                projection.runs().getRecords(),
+                merge,
+                storage.getOptions().workerThreadCount());
+        List<List<ProjectionPart>> parts = storage.getProjectionWorkers()
+                .mapInParallel(plan.tasks(), task -> RunMerger.runTask(state.getUploadScope(), shape, task, _ -> {}));
+        return createCommit(ProjectionEdit.newBuilder()
+                .setMergeStep(RunMerger.finishStep(state.getUploadScope(), shape, plan, parts, _ -> {})));
+    }
+
+    /** Returns the commit that replaces the present content with a build from the present version. */
+    public TransactionChanges createBuildStart() {
+        ProjectionEdit.Builder edit = ProjectionEdit.newBuilder();
+        edit.getBuildStartBuilder()
+                .setEditCount(projection.editCount())
+                .addAllRunIds(listRunIds())
+                .setEndPendingNumber(projection.pending().getEndNumber())
+                .getBuildBuilder()
+                .setBaseVersion(state.getVersion())
+                .setEndRowId(table.getRowCount() == 0 ? 0 : RowIdSpace.STAGED.firstId)
+                .setRowCount(table.getRowCount());
+        return createCommit(edit);
+    }
+
+    /** Uploads, on all cores, the runs of some rows at one end of the remaining range. {@code base} has the build's base version, and is pinned. */
+    public TransactionChanges writeBuildStep(DatabaseState base, BuildOrder order) {
+        ProjectionBuild build = Objects.requireNonNull(projection.build());
+        TableState baseTable = base.getTableState(table.getDefinition().id());
+        // The present definition may lack a missing value that the files of the base need.
+        ProjectionLayout layout = Objects.requireNonNull(
+                        baseTable.getProjections().findProjection(getLayoutId()))
+                .layout();
+        ProjectionBuild.Builder step = ProjectionBuild.newBuilder()
+                .setBaseVersion(base.getVersion())
+                .setFirstRowId(build.getFirstRowId())
+                .setEndRowId(build.getEndRowId());
+        List<ChangedRows> rows = selectRows(baseTable.getTree(), order, step);
+        RunUploader uploader = new RunUploader(state.getUploadScope(), List.of(layout), layout.getInputColumns());
+        return createCommit(ProjectionEdit.newBuilder()
+                .setBuildStep(step)
+                .addAllRuns(uploader.uploadRows(rows, InlineRows.EMPTY)
+                        .getUploads(0)
+                        .getRunsList()));
+    }
+
+    /** Narrows the range of {@code step} to a bounded number of rows, and returns the live ones. */
+    private List<ChangedRows> selectRows(SegmentTree tree, BuildOrder order, ProjectionBuild.Builder step) {
+        TableStorage.Options options = state.getStorage().getOptions();
+        long maxRowCount = (long) BUILD_FILES_PER_THREAD * options.workerThreadCount() * options.fileRowCount();
+        List<TableSegment> segments = tree.listSegments(step.getFirstRowId(), step.getEndRowId());
+        List<ChangedRows> rows = new ArrayList<>();
+        for (TableSegment segment : order == BuildOrder.OLDEST_FIRST ? segments : segments.reversed()) {
+            if (step.getReadRowCount() >= maxRowCount) {
+                var _ = order == BuildOrder.OLDEST_FIRST
+                        ? step.setEndRowId(segment.getFirstRowId())
+                        : step.setFirstRowId(segment.getEndRowId());
+                break;
+            }
+            rows.add(selectRange(tree, segment, step.getFirstRowId(), step.getEndRowId()));
+            step.setReadRowCount(step.getReadRowCount() + segment.getRowCount());
+        }
+        rows.removeIf(range -> range.rowCount() == 0);
+        return rows;
+    }
+
+    /** Nodes may divide the unflushed rows of one version differently, so a range can end inside a segment. */
+    private static ChangedRows selectRange(SegmentTree tree, TableSegment segment, long firstRowId, long endRowId) {
+        if (firstRowId <= segment.getFirstRowId() && segment.getEndRowId() <= endRowId) {
+            return ChangedRows.addLiveRows(tree, segment);
+        }
+        RowIdSet rowIds = segment.getRows().getRowIds();
+        IntStream positions = segment.streamLivePositions(rowIds.getRank(firstRowId), rowIds.getRank(endRowId));
+        return ChangedRows.selectPositions(tree, segment, true, positions.toArray());
+    }
+
+    private TransactionChanges createCommit(ProjectionEdit.Builder edit) {
+        long tableId = table.getDefinition().id();
+        return Changes.finishCommit(Changes.startMaintenance(state, tableId)
+                .addProjectionEdits(edit.setTableId(tableId).setLayoutId(getLayoutId())));
+    }
+}
