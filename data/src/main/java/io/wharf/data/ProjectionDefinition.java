@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record ProjectionDefinition(
         List<List<IndexDefinition.Key>> groupings, List<Measure> measures, long expressionHash) {
     public static final String METHOD = "projection";
+    public static final int MAX_GROUPING_COUNT = 16;
+    public static final int MAX_MEASURE_COUNT = 64;
 
     /**
      * One aggregate call.

@@ -71,6 +71,20 @@ class StoredIndexTest extends StoredIndexTestBase {
         assertThat(local.query("SELECT id FROM parcels WHERE status = 'lost'")).containsExactly("78");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT code, status FROM parcels WHERE customer = 5 AND status = 'open' ORDER BY id DESC LIMIT 3
+            SELECT max(code), min(status), count(*) FROM parcels WHERE customer = 5 AND status = 'open'
+            """)
+    void prefersACoveringPartialIndexToAFullOne(String sql) {
+        remote.execute("CREATE INDEX all_parcels ON parcels (customer, id)");
+        remote.execute("CREATE INDEX open_parcels ON parcels (customer, id) INCLUDE (code) WHERE status = 'open'");
+
+        assertThat(listReadFiles(sql)).isEmpty();
+        assertThat(findSearchedIndexes(sql)).isEqualTo("open_parcels");
+        assertSameAsScan(local, sql);
+    }
+
     @Test
     void matchesParametersWithTheConstantsOfAnIndex() {
         remote.execute("CREATE INDEX by_a ON parcels ((attributes ->> 'a')) WHERE status <> 'done'");

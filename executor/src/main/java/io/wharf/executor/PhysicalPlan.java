@@ -18,8 +18,13 @@ public interface PhysicalPlan {
     @Nullable
     QueryProfile tryProfile(ExecutionContext context);
 
-    /** Returns whether a rollup has the columns of an aggregate of the plan. The costs of earlier runs then predict nothing. */
-    default boolean hasRollup(ExecutionContext context) {
+    /** Returns lines for EXPLAIN that say why this way does not use the projections of the plan's tables, if it does not suit {@code context}. */
+    default List<String> explainRefusal(ExecutionContext context) {
+        return List.of();
+    }
+
+    /** Returns whether a rollup or a projection has the columns of an aggregate of the plan. The costs of earlier runs then predict nothing. */
+    default boolean hasPrecomputedTotals(ExecutionContext context) {
         return false;
     }
 }

@@ -4,7 +4,7 @@ import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.common.Cancellation;
-import io.wharf.data.ColumnDefinition;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.Privilege;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.Principal;
@@ -12,6 +12,7 @@ import io.wharf.engine.access.Securable;
 import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.access.Visibility;
 import io.wharf.engine.settings.Settings;
+import io.wharf.sql.system.IndexColumns;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.MemoryRows;
@@ -19,6 +20,7 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.index.IndexSize;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -130,19 +132,29 @@ final class OperationalViews {
                 Map.entry("run_count", size.runCount()),
                 Map.entry("entry_count", size.entryCount()),
                 Map.entry("size_bytes", size.sizeBytes()),
-                Map.entry("unindexed_files", size.uncoveredFileCount()));
+                Map.entry("unindexed_files", size.uncoveredFileCount()),
+                Map.entry("built_fraction", size.builtFraction()));
     }
 
     /** Returns no row if a column of {@code scan} was dropped. */
     private static Stream<Map<String, Object>> describeAdvice(TableDefinition table, Map<String, Object> scan) {
-        List<?> columnIds = (List<?>) Objects.requireNonNull(scan.get("column_ids"));
-        List<String> names = columnIds.stream()
-                .flatMap(id -> table.columns().stream().filter(column -> id.equals(column.id())))
-                .map(ColumnDefinition::name)
-                .toList();
+        IndexDefinition index = (IndexDefinition) Objects.requireNonNull(scan.get("index"));
+        if (!Collections.disjoint(index.columnIds(), table.listDroppedColumnIds())) {
+            return Stream.empty();
+        }
         Map<String, Object> row = new HashMap<>(scan);
-        row.putAll(Map.of("schema_name", table.schemaName(), "table_name", table.name(), "index_columns", names));
-        return names.size() == columnIds.size() ? Stream.of(row) : Stream.empty();
+        row.putAll(Map.of(
+                "schema_name",
+                table.schemaName(),
+                "table_name",
+                table.name(),
+                "index_columns",
+                index.keys().stream()
+                        .map(key -> table.getColumnById(key.columnId()).name())
+                        .toList(),
+                "definition",
+                new IndexColumns(table, index).formatUnnamedDefinition()));
+        return Stream.of(row);
     }
 
     private static List<Map<String, Object>> listSuppliedRows(String tableName, SessionState session) {

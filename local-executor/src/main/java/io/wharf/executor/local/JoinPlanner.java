@@ -284,7 +284,10 @@ final class JoinPlanner {
         TableDefinition table = access.getScan().table();
         boolean isLookupTarget = !table.primaryKey().isEmpty()
                 && table.primaryKey().stream().map(table.columns()::get).allMatch(joinColumns::contains);
-        int filterScore = access.hasEqualityCondition() ? 4 : access.hasRangeCondition() ? 2 : 0;
+        // Stored totals serve only the driver, with or without a range.
+        boolean hasTotals =
+                !isLookupTarget && !access.getProjections().listScans().isEmpty();
+        int filterScore = access.hasEqualityCondition() ? 4 : access.hasRangeCondition() || hasTotals ? 2 : 0;
         return filterScore + (isLookupTarget ? 0 : 3);
     }
 

@@ -11,6 +11,7 @@ import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
+import io.wharf.executor.local.runtime.ProjectionNotes;
 import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.summary.SummaryPlanner;
 import io.wharf.sql.plan.Plan;
@@ -23,7 +24,6 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +40,7 @@ final class LocalQuery implements PhysicalPlan {
     private final IdentityHashMap<Plan, Subquery> subqueries;
     private final ColumnCache columns;
     private final @Nullable SummaryPlanner summaries;
+    private final boolean hasProjectionAggregate;
 
     /** Throws {@link FallbackException} if {@code plan} has no local form. */
     LocalQuery(Plan plan, Supplier<Planner> plannerFactory, ColumnCache columns) {
@@ -51,11 +52,12 @@ final class LocalQuery implements PhysicalPlan {
         this.subqueries = planner.getSubqueries();
         this.columns = columns;
         this.summaries = planner.getSummaries();
+        this.hasProjectionAggregate = planner.hasProjectionAggregate();
     }
 
     @Override
-    public boolean hasRollup(ExecutionContext context) {
-        return summaries != null && summaries.hasRollup(new Execution(context, subqueries));
+    public boolean hasPrecomputedTotals(ExecutionContext context) {
+        return hasProjectionAggregate || (summaries != null && summaries.hasRollup(new Execution(context, subqueries)));
     }
 
     @Override
@@ -95,18 +97,42 @@ final class LocalQuery implements PhysicalPlan {
         if (Plans.isVolatile(plan)) {
             return PlanText.describePlan(TITLE + ", if its row budget suffices", plan, _ -> "");
         }
-        List<Execution> executions = new ArrayList<>();
-        return fitsBudget(context, executions::add)
-                ? addIndexNames(PlanText.describePlan(TITLE, plan, _ -> ""), executions.getLast())
-                : null;
+        RunObserver observer = new RunObserver();
+        return fitsBudget(context, observer) ? observer.addSources(PlanText.describePlan(TITLE, plan, _ -> "")) : null;
     }
 
-    private static List<String> addIndexNames(List<String> lines, Execution execution) {
-        Set<String> names = execution.getSearchedIndexNames();
-        return names.isEmpty()
-                ? lines
-                : Stream.concat(lines.stream(), Stream.of("Stored indexes: " + String.join(", ", names)))
-                        .toList();
+    @Override
+    public List<String> explainRefusal(ExecutionContext context) {
+        RunObserver observer = new RunObserver();
+        boolean hasProjection = Plans.containsNode(
+                plan,
+                node -> node instanceof Plan.TableScan scan
+                        && scan.table().indexes().stream().anyMatch(index -> index.projection() != null));
+        return !hasProjection || Plans.isVolatile(plan) || fitsBudget(context, observer)
+                ? List.of()
+                : observer.notes.describeFallback();
+    }
+
+    /** Records the indexes and projections that the last of its runs has read. */
+    private static final class RunObserver implements Consumer<Execution> {
+        private Set<String> indexNames = Set.of();
+        private ProjectionNotes notes = new ProjectionNotes();
+
+        @Override
+        public void accept(Execution execution) {
+            indexNames = execution.getSearchedIndexNames();
+            notes = new ProjectionNotes();
+            execution.recordProjectionNotes(notes);
+        }
+
+        List<String> addSources(List<String> planLines) {
+            List<String> lines = new ArrayList<>(planLines);
+            lines.addAll(notes.describeRun());
+            if (!indexNames.isEmpty()) {
+                lines.add("Stored indexes: " + String.join(", ", indexNames));
+            }
+            return lines;
+        }
     }
 
     @Override
@@ -114,12 +140,12 @@ final class LocalQuery implements PhysicalPlan {
         OperatorProfiler profiler = new OperatorProfiler();
         Planner planner = plannerFactory.get();
         planner.setProfiler(profiler);
-        List<Execution> executions = new ArrayList<>();
-        RowStream rows = new LocalQuery(plan, () -> planner, columns).tryExecute(context, true, executions::add);
+        RunObserver observer = new RunObserver();
+        RowStream rows = new LocalQuery(plan, () -> planner, columns).tryExecute(context, true, observer);
         return rows == null
                 ? null
                 : new QueryProfile(
-                        addIndexNames(PlanText.describePlan(TITLE, plan, profiler::describeNode), executions.getLast()),
+                        observer.addSources(PlanText.describePlan(TITLE, plan, profiler::describeNode)),
                         QueryProfile.countRows(rows));
     }
 

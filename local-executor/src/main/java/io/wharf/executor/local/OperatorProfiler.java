@@ -2,6 +2,7 @@ package io.wharf.executor.local;
 
 import io.wharf.executor.explain.PlanText;
 import io.wharf.executor.local.operator.Pipeline;
+import io.wharf.executor.local.runtime.MeasuredOperator;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.summary.SummaryCache;
@@ -22,14 +23,14 @@ final class OperatorProfiler {
         }
         Counters counters = countersByNode.computeIfAbsent(
                 node, _ -> new Counters(new LongAdder(), new LongAdder(), new LongAdder()));
-        return execution -> {
+        return new MeasuredOperator(operator, execution -> {
             long startNanos = System.nanoTime();
             Rows rows = operator.execute(execution);
             counters.nanos.add(System.nanoTime() - startNanos);
             counters.rowCount.add(rows.getRowCount());
             counters.summaryAnswerCount.add(SummaryCache.takeAnswerFlag(execution) ? 1 : 0);
             return rows;
-        };
+        });
     }
 
     String describeNode(Plan node) {

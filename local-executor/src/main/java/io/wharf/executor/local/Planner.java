@@ -19,6 +19,9 @@ import io.wharf.executor.local.operator.SetFunctionOperator;
 import io.wharf.executor.local.operator.SetMatchOperator;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.operator.WindowOperator;
+import io.wharf.executor.local.projection.ProjectionAdvisor;
+import io.wharf.executor.local.projection.ProjectionAggregate;
+import io.wharf.executor.local.projection.ProjectionTopRows;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Membership;
@@ -81,6 +84,7 @@ final class Planner {
     private final Map<Plan, Object> sharedResultKeys = new HashMap<>();
     private final List<TableAccess> accesses = new ArrayList<>();
     private @Nullable OperatorProfiler profiler;
+    private boolean hasProjectionAggregate;
 
     /** The parts of pushed conditions that read no column. If one fails, it must not matter which rows reach it. */
     private final Set<Expression> pushedConstants = new LinkedHashSet<>();
@@ -101,6 +105,10 @@ final class Planner {
     @Nullable
     SummaryPlanner getSummaries() {
         return summaries;
+    }
+
+    boolean hasProjectionAggregate() {
+        return hasProjectionAggregate;
     }
 
     Operator compileRoot() {
@@ -263,6 +271,10 @@ final class Planner {
 
     /** Runs {@code node} on the general executor. {@code pushed} are conditions on its inputs. */
     private Operator delegateNode(Plan node, List<Expression> pushed) {
+        return delegateNode(node, input -> compilePlan(input, pushed));
+    }
+
+    private Operator delegateNode(Plan node, Function<Plan, Operator> compileInput) {
         List<Plan> nodes = new ArrayList<>();
         Plans.forEachNode(root, nodes::add);
         if (nodes.stream().noneMatch(Plan.TableScan.class::isInstance) || Plans.isVolatile(root)) {
@@ -273,7 +285,7 @@ final class Planner {
                 node,
                 Plans.getInputs(node).stream()
                         .map(input -> new DelegatedOperator.Input(
-                                compilePlan(input, pushed),
+                                compileInput.apply(input),
                                 node instanceof Plan.SetOperation ? input.outputs() : listLiveOutputs(input)))
                         .toList(),
                 general);
@@ -403,12 +415,24 @@ final class Planner {
                 conditions,
                 pushed -> AggregateOperator.isSupported(aggregate)
                         ? compileLocalAggregate(aggregate, compilePlan(aggregate.input(), pushed))
-                        : delegateNode(aggregate, pushed));
+                        : compileDelegatedAggregate(aggregate, compilePlan(aggregate.input(), pushed)));
+    }
+
+    private Operator compileDelegatedAggregate(Plan.Aggregate aggregate, Operator input) {
+        return addProjections(aggregate, input, delegateNode(aggregate, _ -> input));
     }
 
     private Operator compileLocalAggregate(Plan.Aggregate aggregate, Operator input) {
         AggregateOperator scan = new AggregateOperator(aggregate, input);
-        return summaries == null ? scan : summaries.compileAggregate(aggregate, input, scan);
+        return addProjections(
+                aggregate, input, summaries == null ? scan : summaries.compileAggregate(aggregate, input, scan));
+    }
+
+    private Operator addProjections(Plan.Aggregate aggregate, Operator input, Operator tableAggregate) {
+        Operator operator = ProjectionAggregate.compileAggregate(
+                aggregate, input, ProjectionAdvisor.addAdvice(aggregate, input, tableAggregate, columns));
+        hasProjectionAggregate |= ProjectionAggregate.mayAvoidScan(operator);
+        return operator;
     }
 
     private Operator compileWindow(Plan.Window window, List<Expression> conditions) {
@@ -515,8 +539,11 @@ final class Planner {
                 limit,
                 keys,
                 compilePlan(limit.input() instanceof Plan.Sort sort ? sort.input() : limit.input(), List.of()),
-                (pipeline, search) ->
-                        summaries == null ? search : summaries.compileTopRows(pipeline, keys, limit, search));
+                (pipeline, search) -> ProjectionTopRows.compileSource(
+                        pipeline,
+                        keys,
+                        listLiveOutputs(limit),
+                        summaries == null ? search : summaries.compileTopRows(pipeline, keys, limit, search)));
     }
 
     private Operator compileSetOperation(Plan.SetOperation set, List<Expression> conditions) {

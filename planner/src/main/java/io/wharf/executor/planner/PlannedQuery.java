@@ -8,6 +8,7 @@ import io.wharf.executor.QueryProfile;
 import io.wharf.executor.local.UsageRecorder;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -60,7 +61,13 @@ final class PlannedQuery implements PreparedQuery {
 
     @Override
     public List<String> explainPlan(ExecutionContext context) {
-        return describeChoice(context, candidate -> candidate.tryExplain(context), query -> query.explainPlan(context));
+        return describeChoice(context, candidate -> candidate.tryExplain(context), query -> {
+            List<String> lines = new ArrayList<>(query.explainPlan(context));
+            if (localPlan != null && !requiresGeneralExecutor(context)) {
+                lines.addAll(localPlan.explainRefusal(context));
+            }
+            return lines;
+        });
     }
 
     @Override
@@ -92,7 +99,7 @@ final class PlannedQuery implements PreparedQuery {
         }
         CounterReplay counters = isVolatile ? new CounterReplay() : null;
         long startNanos = System.nanoTime();
-        if (statistics.hasRemainingSkips() && !localPlan.hasRollup(context) && statistics.tryStartSkip()) {
+        if (statistics.hasRemainingSkips() && !localPlan.hasPrecomputedTotals(context) && statistics.tryStartSkip()) {
             try {
                 return generalQuery.get().execute(context);
             } finally {

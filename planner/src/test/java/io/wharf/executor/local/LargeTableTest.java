@@ -2,6 +2,7 @@ package io.wharf.executor.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.data.IndexDefinition;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.executor.local.cache.ColumnCache;
@@ -81,8 +82,12 @@ class LargeTableTest {
         }
         assertThat(generalPlans).isEmpty();
         assertThat(local.getColumnCache().listUnindexedScans())
-                .anySatisfy(
-                        scan -> assertThat(scan).containsEntry("table_id", 1L).containsEntry("column_ids", List.of(2)));
+                .anySatisfy(scan -> assertThat(scan)
+                        .containsEntry("table_id", 1L)
+                        .containsEntry(
+                                "index",
+                                IndexDefinition.createForColumns(
+                                        "", IndexDefinition.Kind.PLAIN, List.of(2), List.of(), false)));
     }
 
     @Test

@@ -27,9 +27,6 @@ import java.util.stream.Stream;
 
 /** Binds the groups and measures of one new projection, and checks projections. */
 final class ProjectionBinder {
-    private static final int MAX_GROUPING_COUNT = 16;
-    private static final int MAX_MEASURE_COUNT = 64;
-
     private final BindContext context;
     private final TableDefinition table;
     private final IndexDefinition index;
@@ -56,8 +53,8 @@ final class ProjectionBinder {
         List<ProjectionDefinition.Measure> measures = options.measures() == null
                 ? listDefaultMeasures()
                 : options.measures().stream().map(this::bindMeasure).toList();
-        requireAtMost("groups", groupings.size(), MAX_GROUPING_COUNT);
-        requireAtMost("measures", measures.size(), MAX_MEASURE_COUNT);
+        requireAtMost("groups", groupings.size(), ProjectionDefinition.MAX_GROUPING_COUNT);
+        requireAtMost("measures", measures.size(), ProjectionDefinition.MAX_MEASURE_COUNT);
         IndexDefinition unhashed =
                 index.withProjection(new ProjectionDefinition(groupings, measures, 0), List.copyOf(columnIds));
         checkProjection(context, table, unhashed);
@@ -81,7 +78,7 @@ final class ProjectionBinder {
                                 || column.type().getEnumId() != 0
                                 || (column.type().getVectorKind() == VectorKind.BYTES && hasValueList(column))))
                 .map(column -> List.of(IndexDefinition.Key.createValue(column.id(), null)))
-                .limit(MAX_GROUPING_COUNT)
+                .limit(ProjectionDefinition.MAX_GROUPING_COUNT)
                 .toList();
     }
 
@@ -102,7 +99,7 @@ final class ProjectionBinder {
                                         && !isIdentifier(column))
                                 .map(column -> new ProjectionDefinition.Measure(
                                         "sum", IndexDefinition.Key.createValue(column.id(), null), null)))
-                .limit(MAX_MEASURE_COUNT)
+                .limit(ProjectionDefinition.MAX_MEASURE_COUNT)
                 .toList();
     }
 

@@ -51,6 +51,12 @@ public record IndexColumns(TableDefinition table, IndexDefinition index) {
                 .collect(Collectors.joining(", ", "(", ")"));
     }
 
+    /** Returns the statement that creates the index under a generated name. */
+    public String formatUnnamedDefinition() {
+        return "CREATE INDEX ON " + Keywords.quoteIdentifier(table.schemaName()) + "."
+                + Keywords.quoteIdentifier(table.name()) + " " + formatClauses();
+    }
+
     /** Returns the part of CREATE INDEX from USING on. */
     String formatClauses() {
         return "USING " + index.method() + " " + formatKeys() + formatIncludedColumns() + formatNullTreatment()

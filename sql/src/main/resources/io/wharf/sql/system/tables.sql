@@ -125,8 +125,9 @@ CREATE TABLE wharf_table_storage (
     unflushed_bytes bigint DEFAULT 0);
 CREATE TABLE wharf_index_storage (
     schema_name name, table_name name, index_name name, run_count bigint, entry_count bigint, size_bytes bigint,
-    unindexed_files bigint);
-CREATE TABLE wharf_index_advice (schema_name name, table_name name, index_columns text[], scan_count bigint, scanned_rows bigint);
+    unindexed_files bigint, built_fraction float8);
+CREATE TABLE wharf_index_advice (
+    schema_name name, table_name name, index_columns text[], scan_count bigint, scanned_rows bigint, definition text);
 
 -- Always empty, because Wharf has no such objects.
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);

@@ -26,7 +26,7 @@ public final class AggregateOperator implements Operator {
     private final @Nullable ScanBudget budget;
     private final List<SqlType> keyTypes;
     private final List<Supplier<Accumulator>> factories = new ArrayList<>();
-    private final Map<Integer, CollectedCall.Finisher> finishers = new HashMap<>();
+    private final Map<Integer, Supplier<CallState>> stateFactories = new HashMap<>();
 
     /** {@code plan} is supported. */
     public AggregateOperator(Plan.Aggregate plan, Operator input) {
@@ -36,8 +36,10 @@ public final class AggregateOperator implements Operator {
         this.keyTypes = plan.keys().stream().map(Symbol::type).toList();
         for (Plan.AggregateCall call : plan.calls()) {
             CollectedCall.Finisher finisher = Finishers.findFinisher(call.function());
-            if (finisher != null) {
-                finishers.put(factories.size(), finisher);
+            if (PercentileCall.isSupported(call)) {
+                stateFactories.put(factories.size(), () -> new PercentileCall(call));
+            } else if (finisher != null) {
+                stateFactories.put(factories.size(), () -> new CollectedCall(call, finisher));
             }
             factories.add(Objects.requireNonNullElse(Accumulator.findFactory(call.function()), Accumulator.Count::new));
         }
@@ -58,7 +60,7 @@ public final class AggregateOperator implements Operator {
                 !call.orderBy().isEmpty() && call.symbol().type().kind() == TypeKind.DOUBLE;
         return Accumulator.findFactory(call.function()) != null
                 ? hasComparableArguments && !dependsOnOrder
-                : Finishers.findFinisher(call.function()) != null
+                : (PercentileCall.isSupported(call) || Finishers.findFinisher(call.function()) != null)
                         && (hasComparableArguments || !call.distinct())
                         && call.orderBy().stream()
                                 .allMatch(
@@ -70,9 +72,14 @@ public final class AggregateOperator implements Operator {
         return aggregateRows(execution, _ -> null);
     }
 
+    /** Returns an empty aggregation for rows that the caller reads. Only the memory budget limits its groups. */
+    public Aggregation startUnlimitedAggregation() {
+        return new Aggregation(plan, keyTypes, factories, stateFactories, true);
+    }
+
     /** {@code findResult} gets the cost of a table scan before it starts, and may return the result in its place. */
     public Rows aggregateRows(Execution execution, LongFunction<@Nullable Rows> findResult) {
-        Aggregation total = new Aggregation(plan, keyTypes, factories, finishers);
+        Aggregation total = new Aggregation(plan, keyTypes, factories, stateFactories, false);
         if (input instanceof Pipeline pipeline && budget != null) {
             BoundScan scan = pipeline.access().bindScan(execution, null);
             List<ZoneScan> zones = budget.admitZones(scan, execution);

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.SessionContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
@@ -20,26 +21,32 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The groups and accumulators of one GROUP BY over some rows. */
-final class Aggregation {
+public final class Aggregation {
     /** Beyond this, DuckDB's parallel and spilling aggregation is the better choice. */
     private static final int MAX_GROUP_COUNT = 250_000;
 
+    /** For one key or accumulator of one group, in arrays that double. */
+    private static final int BYTES_PER_VALUE = 48;
+
     private final Plan.Aggregate plan;
     private final GroupTable groups;
+    private final boolean isUnlimited;
+    private long chargedGroupCount;
     private final Accumulator[] accumulators;
     /** By the index of a DISTINCT call. */
     private final Map<Integer, DistinctValues> distinctValues = new HashMap<>(0);
 
     /** By the index of a call that collects its values; its accumulator is unused. */
-    private final Map<Integer, CollectedCall> collectedCalls = new HashMap<>(0);
+    private final Map<Integer, CallState> collectedCalls = new HashMap<>(0);
 
     Aggregation(
             Plan.Aggregate plan,
             List<SqlType> keyTypes,
             List<Supplier<Accumulator>> factories,
-            Map<Integer, CollectedCall.Finisher> finishers) {
-        finishers.forEach((callIndex, finisher) ->
-                collectedCalls.put(callIndex, new CollectedCall(plan.calls().get(callIndex), finisher)));
+            Map<Integer, Supplier<CallState>> stateFactories,
+            boolean isUnlimited) {
+        stateFactories.forEach((callIndex, factory) -> collectedCalls.put(callIndex, factory.get()));
+        this.isUnlimited = isUnlimited;
         this.plan = plan;
         this.groups = new GroupTable(keyTypes);
         this.accumulators = new Accumulator[factories.size()];
@@ -53,7 +60,7 @@ final class Aggregation {
         return groups.getGroupCount();
     }
 
-    void addRows(Rows rows) {
+    public void addRows(Rows rows) {
         if (rows.getRowCount() == 0) {
             return;
         }
@@ -83,7 +90,7 @@ final class Aggregation {
                 groupIds[index] = allGroupIds[indexes[index]];
             }
         }
-        CollectedCall collected = collectedCalls.get(callIndex);
+        CallState collected = collectedCalls.get(callIndex);
         if (collected != null) {
             collected.addRows(groupIds, rows);
             return;
@@ -92,7 +99,10 @@ final class Aggregation {
                 ? new LongVector(SqlType.BOOLEAN, groupIds.length, null, new long[0])
                 : rows.getColumn(call.arguments().getFirst());
         if (call.distinct()) {
-            getDistinctValues(callIndex).addNewValues(groupIds, values, accumulators[callIndex]);
+            DistinctValues distinct = getDistinctValues(callIndex);
+            int knownCount = distinct.getPairCount();
+            distinct.addNewValues(groupIds, values, accumulators[callIndex]);
+            admitGroups(distinct.getPairCount(), distinct.getPairCount() - knownCount, 2);
         } else {
             accumulators[callIndex].addValues(groupIds, values);
         }
@@ -106,19 +116,27 @@ final class Aggregation {
     }
 
     /** Returns a row for each group; without keys, always one. */
-    Rows buildRows(SessionContext session) {
+    public Rows buildRows(SessionContext session) {
         return new GroupRows(Vectors.createIndexes(getGroupCount()), getGroupCount(), session);
     }
 
     private void reserveGroups() {
-        requireGroupLimit(groups);
+        admitGroups(
+                getGroupCount(),
+                getGroupCount() - chargedGroupCount,
+                plan.keys().size() + accumulators.length);
+        chargedGroupCount = getGroupCount();
         for (Accumulator accumulator : accumulators) {
             accumulator.reserveGroups(getGroupCount());
         }
     }
 
-    static void requireGroupLimit(GroupTable table) {
-        if (table.getGroupCount() > MAX_GROUP_COUNT) {
+    /** Accounts for a table of {@code groupCount} groups of {@code columnCount} values, of which {@code addedCount} are new. */
+    private void admitGroups(int groupCount, long addedCount, int columnCount) {
+        if (isUnlimited) {
+            // Without a value count, the charge outlasts a streaming step.
+            AllocationBudget.chargeBytes(addedCount * BYTES_PER_VALUE * (columnCount + 1), 0);
+        } else if (groupCount > MAX_GROUP_COUNT) {
             throw FallbackException.createCostLimit("the query has too many groups");
         }
     }
@@ -146,7 +164,7 @@ final class Aggregation {
         protected @Nullable ColumnVector computeColumn(Symbol symbol) {
             for (int callIndex = 0; callIndex < accumulators.length; callIndex++) {
                 if (plan.calls().get(callIndex).symbol().id() == symbol.id()) {
-                    CollectedCall collected = collectedCalls.get(callIndex);
+                    CallState collected = collectedCalls.get(callIndex);
                     IntFunction<@Nullable Object> results = collected == null
                             ? accumulators[callIndex]::getResult
                             : collected.prepareResults(getGroupCount(), session);

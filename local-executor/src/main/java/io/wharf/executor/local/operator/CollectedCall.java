@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The state of an aggregate call that needs all of a group's values in order, such as a percentile or {@code string_agg}. */
-final class CollectedCall {
+/** The state of an aggregate call that needs all of a group's values in order, such as {@code string_agg}. */
+final class CollectedCall implements CallState {
     /** Computes the result from the values of each argument, of which there is at least one. */
     @FunctionalInterface
     interface Finisher {
@@ -47,7 +47,8 @@ final class CollectedCall {
                 .toList();
     }
 
-    void addRows(int[] rowGroupIds, Rows rows) {
+    @Override
+    public void addRows(int[] rowGroupIds, Rows rows) {
         groupIds.addElements(groupIds.size(), rowGroupIds);
         if (groupIds.size() > MAX_ROW_COUNT) {
             throw FallbackException.createCostLimit("an aggregate collects too many rows");
@@ -55,8 +56,8 @@ final class CollectedCall {
         batches.add(rows.getColumns(symbols));
     }
 
-    /** Returns the result of a group by its id. */
-    IntFunction<@Nullable Object> prepareResults(int groupCount, SessionContext session) {
+    @Override
+    public IntFunction<@Nullable Object> prepareResults(int groupCount, SessionContext session) {
         Rows rows = Rows.of(
                 symbols, RowBatch.concatenate(symbols.stream().map(Symbol::type).toList(), batches));
         Buckets groups = new Buckets(groupIds.toIntArray(), groupCount);

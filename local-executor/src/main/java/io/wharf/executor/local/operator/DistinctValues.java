@@ -19,6 +19,10 @@ final class DistinctValues {
         this.pairs = new GroupTable(List.of(SqlType.BIGINT, valueType));
     }
 
+    int getPairCount() {
+        return pairs.getGroupCount();
+    }
+
     /** Adds to {@code accumulator} those of {@code values} that are new in their group. */
     void addNewValues(int[] groupIds, ColumnVector values, Accumulator accumulator) {
         long[] groups = new long[groupIds.length];
@@ -29,7 +33,6 @@ final class DistinctValues {
                         new LongVector(SqlType.BIGINT, groups.length, null, groups),
                         Vectors.convertExactly(values, valueType)),
                 groups.length));
-        Aggregation.requireGroupLimit(pairs);
         int[] newIndexes = new int[pairs.getGroupCount() - knownCount];
         int[] newGroupIds = new int[newIndexes.length];
         int newCount = 0;

@@ -12,7 +12,7 @@ import io.wharf.sql.function.ScalarFunction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.DoubleUnaryOperator;
+import java.util.function.DoubleFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +26,6 @@ final class Finishers {
         return switch (function.name()) {
             case "array_agg" -> (arguments, _) -> arguments.getFirst();
             case "string_agg" -> (arguments, _) -> joinTexts(arguments.getFirst(), arguments.getLast());
-            case "percentile_cont" ->
-                function.argumentTypes().getLast().kind() == TypeKind.DOUBLE
-                        ? (arguments, _) -> {
-                            double[] values = listDoubles(arguments.getLast());
-                            return values.length == 0
-                                    ? checkFractions(arguments.getFirst().getFirst())
-                                    : mapFractions(
-                                            arguments.getFirst().getFirst(),
-                                            fraction -> interpolatePercentile(fraction, values));
-                        }
-                        : null;
             case "percentile_disc" ->
                 applyForm(
                         function,
@@ -94,27 +83,18 @@ final class Finishers {
     }
 
     /** Applies {@code percentile} to a fraction, or to each element of an array of fractions that is not NULL. */
-    private static Object mapFractions(@Nullable Object fractions, DoubleUnaryOperator percentile) {
+    static Object mapFractions(@Nullable Object fractions, DoubleFunction<Object> percentile) {
         return fractions instanceof List<?> elements
                 ? elements.stream()
-                        .map(element -> element == null ? null : percentile.applyAsDouble(getFraction(element)))
+                        .map(element -> element == null ? null : percentile.apply(getFraction(element)))
                         .toList()
-                : percentile.applyAsDouble(getFraction(fractions));
+                : percentile.apply(getFraction(fractions));
     }
 
     /** Returns NULL, the percentile of no values, if {@code fractions} are valid. */
-    private static @Nullable Object checkFractions(@Nullable Object fractions) {
+    static @Nullable Object checkFractions(@Nullable Object fractions) {
         mapFractions(fractions, fraction -> fraction);
         return null;
-    }
-
-    private static double interpolatePercentile(double fraction, double[] sortedValues) {
-        double position = fraction * (sortedValues.length - 1);
-        int lowerIndex = (int) position;
-        double lower = sortedValues[lowerIndex];
-        return position == lowerIndex
-                ? lower
-                : lower + (position - lowerIndex) * (sortedValues[lowerIndex + 1] - lower);
     }
 
     private static double getFraction(@Nullable Object value) {
@@ -122,12 +102,5 @@ final class Finishers {
             return fraction;
         }
         throw new FallbackException("the fraction of a percentile is " + value);
-    }
-
-    private static double[] listDoubles(List<@Nullable Object> values) {
-        return values.stream()
-                .filter(Objects::nonNull)
-                .mapToDouble(Double.class::cast)
-                .toArray();
     }
 }

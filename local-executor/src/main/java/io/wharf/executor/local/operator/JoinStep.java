@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,10 @@ public final class JoinStep implements Step {
         return right;
     }
 
+    public List<Symbol> getRightSymbols() {
+        return rightSymbols;
+    }
+
     public boolean keepsUnmatched() {
         return keepsUnmatched;
     }
@@ -131,11 +136,29 @@ public final class JoinStep implements Step {
         return findPairs(left, execution).findMatchedRows(residual, execution);
     }
 
+    /** Returns the join of {@code left} to {@code rightRows}, which stand for the right side. */
+    public Rows joinRows(Rows left, Rows rightRows, Execution execution) {
+        return findPairs(left, _ -> rightRows, execution).joinRows(residual, keepsUnmatched, execution);
+    }
+
+    /** Returns the values that {@code left} seeks in columns of the right side's table, or null if no key is such a column. */
+    public @Nullable KeyFilter findRightKeys(Rows left, Execution execution) {
+        return indexedColumns.isEmpty()
+                ? null
+                : KeyFilter.createFilter(
+                        indexedColumns,
+                        Evaluator.evaluateVectors(leftKeys, left, execution).selectColumns(indexedKeyIndexes));
+    }
+
     private RowPairs findPairs(Rows left, Execution execution) {
+        return findPairs(left, keys -> readRight(keys, execution), execution);
+    }
+
+    private RowPairs findPairs(Rows left, Function<GroupTable, Rows> readRightRows, Execution execution) {
         GroupTable keys = new GroupTable(keyTypes);
         int[] leftGroups = keys.addGroups(EncodedBatch.encodeNarrowKeys(
                 Vectors.convertExactly(Evaluator.evaluateVectors(leftKeys, left, execution), keyTypes)));
-        Rows rightRows = readRight(keys, execution);
+        Rows rightRows = readRightRows.apply(keys);
         Buckets rightByGroup = groupRight(keys, Evaluator.evaluateVectors(rightKeys, rightRows, execution));
         long pairCount = 0;
         for (int groupId : leftGroups) {

@@ -34,7 +34,7 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
                     pipeline.access,
                     Stream.concat(pipeline.steps.stream(), Stream.of(step)).toList());
         }
-        return execution -> step.transformRows(input.execute(execution), execution);
+        return new StepOperator(input, step);
     }
 
     @Override
@@ -42,7 +42,12 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
         return executeFiltered(execution, null);
     }
 
-    Rows executeFiltered(Execution execution, @Nullable KeyFilter filter) {
+    /** Returns the output for the table's rows with the keys of {@code filter}, and perhaps for others. */
+    public Rows executeFiltered(Execution execution, @Nullable KeyFilter filter) {
+        Rows entries = access.getProjections().tryReadRows(filter, execution);
+        if (entries != null) {
+            return applySteps(entries, execution);
+        }
         if (filter == null && !access.hasEqualityCondition() && !access.hasRangeCondition()) {
             // Before the columns are loaded in vain.
             execution.requireBudget(access.getTable(execution).getRowCount());
@@ -66,6 +71,10 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
 
     /** Returns an upper bound of the number of rows that the scan yields. */
     long countCandidates(Execution execution) {
+        long entryCount = access.getProjections().countRows(execution);
+        if (entryCount >= 0) {
+            return entryCount;
+        }
         return access.hasEqualityCondition() || access.hasRangeCondition()
                 ? ZoneScan.countCandidates(access.bindScan(execution, null).listZones())
                 : access.getTable(execution).getRowCount();
@@ -83,7 +92,7 @@ public record Pipeline(TableAccess access, List<Step> steps) implements Operator
     }
 
     /** Returns this pipeline without the outer joins on which neither {@code symbols} nor a later step depends. */
-    Pipeline removeRedundantSteps(List<Symbol> symbols) {
+    public Pipeline removeRedundantSteps(List<Symbol> symbols) {
         Set<Symbol> needed = new HashSet<>(symbols);
         List<Step> retained = new ArrayList<>();
         for (Step step : steps.reversed()) {

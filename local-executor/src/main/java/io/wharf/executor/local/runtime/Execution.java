@@ -25,6 +25,8 @@ public final class Execution {
     /** A virtual thread is not preempted, so it lets other sessions run after this many rows. */
     private static final long ROWS_BETWEEN_YIELDS = 16_384;
 
+    private static final long BUDGET_PER_RESULT_ROW = 16;
+
     private static final class Budget {
         long remainingRowCount = BASE_ROW_BUDGET;
         long chargedRowCount;
@@ -32,6 +34,10 @@ public final class Execution {
         boolean isFixed;
         boolean yields = true;
         final Set<String> searchedIndexNames = new TreeSet<>();
+
+        /** Null unless the run is for EXPLAIN. */
+        @Nullable
+        ProjectionNotes projectionNotes;
     }
 
     private final ExecutionContext context;
@@ -98,6 +104,7 @@ public final class Execution {
         Execution attempt = new Execution(workContext, workSubqueries);
         attempt.budget.remainingRowCount = Math.min(maxRowCount, budget.remainingRowCount);
         attempt.budget.isFixed = true;
+        attempt.budget.projectionNotes = budget.projectionNotes;
         T result;
         try {
             result = work.apply(attempt);
@@ -141,6 +148,44 @@ public final class Execution {
     /** Returns the mutable set of the stored indexes from which the run has taken rows. */
     public Set<String> getSearchedIndexNames() {
         return budget.searchedIndexNames;
+    }
+
+    /** Makes the run record in {@code notes} how it uses projections. */
+    public void recordProjectionNotes(ProjectionNotes notes) {
+        budget.projectionNotes = notes;
+    }
+
+    public boolean isExplaining() {
+        return budget.projectionNotes != null;
+    }
+
+    /** {@code source} names what the run has read of the projection {@code name}. */
+    public void recordProjectionUse(String name, String source) {
+        if (budget.projectionNotes != null) {
+            budget.projectionNotes.addUse(name, source);
+        }
+    }
+
+    public void recordProjectionRefusal(String name, String reason) {
+        if (budget.projectionNotes != null) {
+            budget.projectionNotes.addRefusal(name, reason);
+        }
+    }
+
+    /** Runs {@code work} with {@code rowCount} more rows of budget, of which nothing remains after it. */
+    public <T> T runWithAllowance(long rowCount, Supplier<T> work) {
+        long previousRowCount = budget.remainingRowCount;
+        extendBudget(rowCount);
+        try {
+            return work.get();
+        } finally {
+            budget.remainingRowCount = Math.min(budget.remainingRowCount, previousRowCount);
+        }
+    }
+
+    /** Lets later operators join and sort a result of {@code rowCount} rows, which the general executor would have to compute again. */
+    public void extendBudgetForResult(int rowCount) {
+        extendBudget(BUDGET_PER_RESULT_ROW * rowCount);
     }
 
     public long getChargedRowCount() {

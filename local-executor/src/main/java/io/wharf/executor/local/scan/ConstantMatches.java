@@ -12,11 +12,11 @@ import java.util.Map;
 import java.util.Objects;
 
 /** Matches a query's expressions, in which clients may have replaced constants by parameters, with those of an index. */
-final class ConstantMatches {
+public final class ConstantMatches {
     private final Map<Expression, Expression.Constant> constantsByParameter = new HashMap<>();
 
     /** Returns whether {@code expression} equals {@code indexed} for some values of its parameters, and records those values. */
-    boolean tryMatch(Expression expression, Expression indexed) {
+    public boolean tryMatch(Expression expression, Expression indexed) {
         Map<Expression, Expression.Constant> constants = new HashMap<>(constantsByParameter);
         if (!replaceParameters(expression, indexed, constants).equals(indexed)) {
             return false;
@@ -25,8 +25,12 @@ final class ConstantMatches {
         return true;
     }
 
+    public boolean isEmpty() {
+        return constantsByParameter.isEmpty();
+    }
+
     /** Returns whether the parameters have the recorded values. */
-    boolean holdIn(Execution execution) {
+    public boolean holdIn(Execution execution) {
         return constantsByParameter.entrySet().stream()
                 .allMatch(match -> Objects.equals(
                         Evaluator.evaluateScalar(match.getKey(), execution),

@@ -1,16 +1,17 @@
 package io.wharf.executor.local.scan;
 
 import com.google.common.primitives.Bytes;
-import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.TableDefinition;
 import io.wharf.data.VectorKind;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.column.ByteRange;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.vector.Vectors;
+import io.wharf.optimizer.pruning.ColumnComparison;
 import io.wharf.sql.binder.BoundIndex;
 import io.wharf.sql.binder.IndexZones;
+import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LosslessCasts;
@@ -23,14 +24,10 @@ import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.KeyWriter;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How one stored index can narrow one scan. One instance serves all executions. */
@@ -47,14 +44,8 @@ final class IndexAccess {
     private final BoundIndex index;
     private final Predicate<ZoneId> sessionZoneTest;
 
-    /** The key columns. An expression is a column with a negative id. */
-    private final List<ColumnDefinition> keyColumns = new ArrayList<>();
-
-    /** The conditions on the expressions, in terms of their columns. */
-    private final ScanFilter expressionFilter;
-
-    /** The parameter values for which {@link #expressionFilter} holds. */
-    private final ConstantMatches constantMatches = new ConstantMatches();
+    private final KeyConditions keys;
+    private final List<ColumnDefinition> keyColumns;
 
     private IndexAccess(Plan.TableScan scan, List<Expression> conditions, IndexLayout layout, BoundIndex index) {
         this.scan = scan;
@@ -62,37 +53,8 @@ final class IndexAccess {
         this.layout = layout;
         this.index = index;
         this.sessionZoneTest = IndexZones.createMatchTest(index);
-        List<ColumnDefinition> columns = new ArrayList<>(scan.table().columns());
-        List<Symbol> symbols = new ArrayList<>(scan.columns());
-        Map<Expression, Expression> replacements = new HashMap<>();
-        for (Expression key : index.keys()) {
-            if (key instanceof Expression.Column(Symbol symbol)) {
-                keyColumns.add(Objects.requireNonNull(ScanColumns.findColumn(scan, symbol)));
-            } else {
-                // Neither a table nor a plan has a negative id.
-                columns.add(new ColumnDefinition(-columns.size(), "", key.type(), false));
-                symbols.add(new Symbol(Integer.MIN_VALUE + symbols.size(), key.type()));
-                keyColumns.add(columns.getLast());
-                replacements.putIfAbsent(key, new Expression.Column(symbols.getLast()));
-            }
-        }
-        expressionFilter = ScanFilter.analyzeConditions(
-                new Plan.TableScan(new TableDefinition(0, "", "", columns, List.of(), 0), symbols, scan.rowAddress()),
-                replacements.isEmpty()
-                        ? List.of()
-                        : conditions.stream()
-                                .flatMap(condition -> Stream.of(replaceKeys(condition, replacements))
-                                        .filter(replaced -> !replaced.equals(condition)))
-                                .toList());
-    }
-
-    private Expression replaceKeys(Expression expression, Map<Expression, Expression> columnsByKey) {
-        for (Map.Entry<Expression, Expression> key : columnsByKey.entrySet()) {
-            if (constantMatches.tryMatch(expression, key.getKey())) {
-                return key.getValue();
-            }
-        }
-        return Expressions.mapOperands(expression, operand -> replaceKeys(operand, columnsByKey));
+        this.keys = new KeyConditions(scan, conditions, index.keys());
+        this.keyColumns = keys.getKeyColumns();
     }
 
     static List<IndexAccess> listAccesses(Plan.TableScan scan, List<Expression> conditions) {
@@ -106,8 +68,7 @@ final class IndexAccess {
 
     /** Returns whether the index may narrow the scan in a way that the structures of single columns cannot. */
     boolean narrowsByExpression() {
-        return !expressionFilter.ranges().isEmpty()
-                || !expressionFilter.probes().isEmpty()
+        return keys.narrowsByExpression()
                 || (isPartial()
                         && Expressions.splitConjuncts(index.predicate()).stream()
                                 .allMatch(conjunct -> conditions.stream()
@@ -117,8 +78,8 @@ final class IndexAccess {
     /** Returns whether one of {@code probes} lists the values of the first key. */
     boolean hasEquality(List<IndexProbe> probes) {
         for (IndexProbe probe : probes) {
-            if (probe instanceof IndexProbe.Keys keys
-                    && keys.filter().columns().getFirst().id()
+            if (probe instanceof IndexProbe.Keys values
+                    && values.filter().columns().getFirst().id()
                             == keyColumns.getFirst().id()) {
                 return !isPartial();
             }
@@ -130,8 +91,33 @@ final class IndexAccess {
         return layout.getDefinition().name();
     }
 
-    private boolean isPartial() {
+    boolean isPartial() {
         return !index.predicate().equals(Expressions.TRUE);
+    }
+
+    List<Expression> listKeys(int count) {
+        return index.keys().subList(0, count);
+    }
+
+    /** Returns whether the entries determine {@code column}. */
+    boolean hasColumn(ColumnDefinition column) {
+        return findField(column) >= 0 || findFixedValue(column) != null;
+    }
+
+    /** Returns the one value that the predicate allows for {@code column}, or null. */
+    @Nullable
+    ColumnVector findFixedValue(ColumnDefinition column) {
+        for (Expression conjunct :
+                isPartial() ? Expressions.splitConjuncts(index.predicate()) : List.<Expression>of()) {
+            if (ColumnComparison.findComparison(scan, conjunct)
+                            instanceof ColumnComparison(var operand, var operator, Expression.Constant value)
+                    && operator == ComparisonOperator.EQUAL
+                    && column.equals(ScanColumns.findColumn(scan, operand))
+                    && Vectors.hasExactEquality(column.type())) {
+                return Vectors.convertExactly(Vectors.createSingleton(value.type(), value.value()), column.type());
+            }
+        }
+        return null;
     }
 
     /** Returns the index of the field from which {@code column} can be restored, or -1. */
@@ -153,7 +139,7 @@ final class IndexAccess {
                 || !new PredicateProver(scan, conditions, columnBounds, execution).isImplied(index.predicate())) {
             return null;
         }
-        ScanBounds bounds = addExpressionBounds(columnBounds, execution);
+        ScanBounds bounds = keys.addExpressionBounds(columnBounds, execution);
         List<byte[]> prefixes = List.<byte[]>of(new byte[0]);
         int fieldCount = 0;
         while (fieldCount < keyColumns.size()) {
@@ -183,27 +169,9 @@ final class IndexAccess {
                 fieldCount > 0 || range != null || isPartial());
     }
 
-    private ScanBounds addExpressionBounds(ScanBounds bounds, Execution execution) {
-        if (!constantMatches.holdIn(execution)) {
-            return bounds;
-        }
-        try {
-            List<ColumnRange> ranges = expressionFilter.bindRanges(execution);
-            return bounds.addBounds(ranges, expressionFilter.bindProbes(ranges, null, execution));
-        } catch (WharfException _) {
-            // No row may need the value that fails.
-            execution.getContext().cancellation().throwIfCancelled();
-            return bounds;
-        }
-    }
-
     /** Returns the values of as many fields from {@code firstField} as one condition lists, or null if none does. */
     private @Nullable FieldValues findValues(int firstField, ScanBounds bounds) {
-        if (conditions.contains(new Expression.IsNull(index.keys().get(firstField)))) {
-            return new FieldValues(
-                    1, List.<byte[]>of(new KeyWriter().appendNull().copyKey()));
-        }
-        RowBatch values = bounds.findValues(keyColumns.subList(firstField, keyColumns.size()));
+        RowBatch values = keys.findValues(firstField, keyColumns.size(), bounds);
         if (values == null) {
             return null;
         }

@@ -28,7 +28,17 @@ record IndexSearch(
     /** Puts first the searches that are likely to yield the fewest rows. */
     static final Comparator<IndexSearch> BY_SELECTIVITY = Comparator.comparingInt(IndexSearch::equalFieldCount)
             .thenComparing(IndexSearch::hasRange)
+            .thenComparing(search -> search.access.isPartial())
             .reversed();
+
+    /** Returns whether this has all rows of {@code other}, which searches for the same values of the same keys, or of more. */
+    boolean includesRows(IndexSearch other) {
+        int fieldCount = equalFieldCount + (hasRange ? 1 : 0);
+        return !access.isPartial()
+                && equalFieldCount <= other.equalFieldCount
+                && fieldCount <= other.equalFieldCount + (other.hasRange ? 1 : 0)
+                && access.listKeys(fieldCount).equals(other.access.listKeys(fieldCount));
+    }
 
     /** Returns null if there are more than {@code maxEntryCount}. A row for which the index's expressions fail is always a candidate. */
     @Nullable

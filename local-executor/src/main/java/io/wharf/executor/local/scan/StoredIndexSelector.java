@@ -68,7 +68,7 @@ final class StoredIndexSelector {
         return accesses.stream()
                 .map(access -> access.bindSearch(searchBounds, execution))
                 .filter(Objects::nonNull)
-                .sorted(IndexSearch.BY_SELECTIVITY)
+                .sorted(IndexSearch.BY_SELECTIVITY.thenComparing(search -> !hasAllColumns(search)))
                 .toList();
     }
 
@@ -130,7 +130,7 @@ final class StoredIndexSelector {
         if (column == null
                 || candidates.rows.size() / MIN_RANKED_CANDIDATES_PER_ROW < firstRows.getLimit()
                 || selector.valueUses().stream()
-                        .allMatch(use -> use.column().equals(column) || access.findField(use.column()) >= 0)) {
+                        .allMatch(use -> use.column().equals(column) || access.hasColumn(use.column()))) {
             return false;
         }
         new RankedCandidates(selector, collectAddresses(List.of(candidates), Set.of()), column, order.getFirst())
@@ -160,6 +160,9 @@ final class StoredIndexSelector {
         for (IndexSearch search : alternatives) {
             if (search.isNarrowed() && (best == null || best.rows.size() > SUFFICIENT_CANDIDATE_COUNT)) {
                 boolean isCovering = hasAllColumns(search);
+                if (best != null && search.includesRows(best.search) && (!isCovering || hasAllColumns(best.search))) {
+                    continue;
+                }
                 EntryBuffer rows =
                         search.findRows(best != null ? best.rows.size() : isCovering ? MAX_CANDIDATE_LIMIT : maxCount);
                 if (rows != null && (best == null || isCovering || rows.size() < best.rows.size())) {
@@ -189,7 +192,7 @@ final class StoredIndexSelector {
     }
 
     private boolean hasAllColumns(IndexSearch search) {
-        return selector.valueUses().stream().allMatch(use -> search.access().findField(use.column()) >= 0);
+        return selector.valueUses().stream().allMatch(use -> search.access().hasColumn(use.column()));
     }
 
     /** Returns the addresses of the candidates, except those in the segments with {@code excludedFirstRowIds}, and records the search. */
@@ -227,7 +230,7 @@ final class StoredIndexSelector {
         List<ColumnDefinition> columns =
                 selector.valueUses().stream().map(ColumnUse::column).toList();
         List<ColumnUse> otherUses = selector.valueUses().stream()
-                .filter(use -> access.findField(use.column()) < 0)
+                .filter(use -> !access.hasColumn(use.column()))
                 .toList();
         List<TableCache.SegmentRows> found = selector.groupAddresses(addresses);
         Iterator<TableCache.SegmentRows> otherValues =
@@ -240,11 +243,15 @@ final class StoredIndexSelector {
                     .toArray();
             TableCache.SegmentRows read = otherValues.next();
             List<ColumnVector> values = columns.stream()
-                    .map(column -> access.findField(column) < 0
+                    .map(column -> !access.hasColumn(column)
                             ? read.reader()
                                     .getValues(column)
                                     .readValues(read.positions().elements(), entryIndexes.length)
-                            : candidates.rows.decodeField(access.findField(column), column.type(), entryIndexes))
+                            : access.findField(column) < 0
+                                    ? Objects.requireNonNull(access.findFixedValue(column))
+                                            .gather(new int[entryIndexes.length], entryIndexes.length)
+                                    : candidates.rows.decodeField(
+                                            access.findField(column), column.type(), entryIndexes))
                     .toList();
             segments.add(selector.createScan(rows.replaceWithValues(columns, values)));
         }

@@ -46,6 +46,7 @@ public final class TableAccess {
     private final FilePruner pruner;
     private final ScanFilter filter;
     private final Supplier<List<IndexAccess>> storedIndexes;
+    private final Supplier<ProjectionScans> projections;
 
     private TableAccess(
             Plan.TableScan scan,
@@ -65,6 +66,11 @@ public final class TableAccess {
         }
         this.filter = analyzed;
         this.storedIndexes = Suppliers.memoize(() -> IndexAccess.listAccesses(scan, conditions));
+        this.projections = Suppliers.memoize(() -> new ProjectionScans(
+                scan,
+                conditions,
+                filter,
+                valueUses.stream().map(ColumnUse::column).toList()));
     }
 
     /** {@code liveSymbols} are those whose values the query needs. */
@@ -130,6 +136,10 @@ public final class TableAccess {
 
     public Plan.TableScan getScan() {
         return scan;
+    }
+
+    public ProjectionScans getProjections() {
+        return projections.get();
     }
 
     /** Returns the conditions that the caller must still apply to the scan's rows. */

@@ -1,0 +1,185 @@
+package io.wharf.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which projection a query takes, and the cases in which none may answer. */
+@Tag("slow")
+class ProjectionMatchingTest extends ProjectionTestBase {
+    @BeforeEach
+    void createTable() {
+        local.execute("""
+                CREATE TABLE events (id bigint PRIMARY KEY, tenant text, kind int, at timestamp NOT NULL, day date, tick bigint,
+                    amount numeric, pieces int, doc jsonb, code text);
+                INSERT INTO events SELECT n, 't' || n % 5, n % 7, timestamp '2024-03-09' + n * interval '97 seconds',
+                    date '2024-01-01' + n % 100, n * 37 - 5000, round(n / 7.0, n % 3), n % 4, jsonb_build_object('zone', 'z' || n % 3), 'c' || n
+                FROM generate_series(1, 3000) n""");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            (tenant, kind, at) | SELECT count(*) FROM events WHERE tenant IN ('t1', 't2') AND kind IN (1, 2, 9) | totals
+            (tenant, kind, at) | SELECT kind, count(*) FROM events WHERE tenant = 't1' GROUP BY 1 | totals
+            (tenant, kind, at) | SELECT count(*) FROM events WHERE kind = 2 AND tenant LIKE '%1' | totals
+            (tenant, kind, at) | SELECT at FROM events WHERE tenant = 't1' ORDER BY at DESC LIMIT 3 | entries
+            (kind, at) | SELECT count(*) FROM events WHERE kind = 2.5 | totals
+            (kind, at) | SELECT count(*) FROM events WHERE kind = 5000000000 | totals
+            (kind, at) | SELECT count(*) FROM events WHERE kind IN (SELECT id FROM accounts) | totals
+            (kind, at) | SELECT count(*) FROM events WHERE kind = 1 AND at > NULL::timestamp + interval '1 day' | totals
+            (kind, at) | SELECT a.id, e.at FROM accounts a, LATERAL (SELECT at FROM events WHERE kind = a.id ORDER BY at DESC LIMIT 2) e ORDER BY 1, 2 LIMIT 9 | ordered entries
+            (kind, at) | SELECT a.id, e.at FROM accounts a LEFT JOIN events e ON e.kind = a.id | entries
+            (kind, at) | SELECT kind, max(at) FROM events WHERE kind < 3 AND kind > 0 GROUP BY 1 | entries
+            (at) | SELECT count(*) FROM events WHERE at >= timestamptz '2024-03-10 07:10+00' | totals
+            (at) | SELECT date_trunc('hour', at AT TIME ZONE 'UTC'), count(*) FROM events GROUP BY 1 | totals
+            (at) | SELECT date_trunc('hour', at::timestamptz), count(*) FROM events GROUP BY 1 | totals
+            (at) | SELECT date_trunc('minute', at), count(*) FROM events GROUP BY 1 | totals
+            (at) | SELECT date_trunc('milliseconds', at), count(*) FROM events WHERE at > '2024-03-11' GROUP BY 1 | entries
+            (at) INCLUDE (amount) | SELECT sum(amount), avg(amount) FROM events WHERE at < '2024-03-09 00:03' | totals
+            (day) INCLUDE (amount) | SELECT date_trunc('month', day), day - date '2024-01-01' > 40, sum(amount) FROM events GROUP BY 1, 2 | totals
+            (day) | SELECT count(*) FROM events WHERE day >= timestamptz '2024-02-01 03:00+00' | totals
+            (tick) | SELECT tick / 1000, count(*) FROM events WHERE tick <> 32 GROUP BY 1 | totals
+            ((doc ->> 'zone'), at) INCLUDE (id) | SELECT count(*) FROM events WHERE doc ->> 'zone' = 'z1' | totals
+            ((doc ->> 'zone'), at) INCLUDE (id) | SELECT id FROM events WHERE doc ->> 'zone' = 'z1' ORDER BY at LIMIT 2 | ordered entries.*
+            (at) WITH (groups = 'doc ->> ''zone''') | SELECT doc ->> 'zone', count(*) FROM events GROUP BY 1 | totals
+            (at) WITH (measures = 'sum(amount * pieces)') | SELECT avg(amount * pieces) FROM events | totals
+            (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces > 1 | totals
+            (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces = 3 | entries
+            """)
+    void servesAQuery(String clauses, String sql, String expectedSource) {
+        local.execute("CREATE INDEX p ON events USING projection " + clauses);
+        remote.execute("SET TimeZone = 'America/New_York'");
+        assertAnswer(remote, sql, "p: " + expectedSource);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            (at) | SELECT sum(amount) FROM events | it lacks column amount
+            (at) | SELECT code FROM events ORDER BY at LIMIT 1 | it lacks column code
+            (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces > 0 | the conditions do not imply its predicate
+            (kind, at) | SELECT count(DISTINCT at) FROM events | no condition restricts its first key
+            (at) INCLUDE (id) | SELECT at FROM events WHERE id = 5 AND at > '2024-01-01' | another index has a more selective key
+            """)
+    void explainsWhyItDoesNotServeAQuery(String clauses, String sql, String expectedReason) {
+        local.execute("CREATE INDEX p ON events USING projection " + clauses);
+        assertAnswer(local, sql, "");
+        assertThat(listProjectionNotes(local, sql)).containsExactly("p is not used: " + expectedReason);
+    }
+
+    @Test
+    void takesTheProjectionThatReadsLeast() {
+        local.execute("""
+                CREATE INDEX by_time ON events USING projection (at) INCLUDE (pieces, kind, id) WITH (groups = 'tenant');
+                CREATE INDEX by_tenant ON events USING projection (tenant, at) INCLUDE (pieces, kind, id);
+                CREATE INDEX by_kind ON events USING projection (kind, at) INCLUDE (pieces, tenant, id);
+                CREATE INDEX empty ON events USING projection (tenant, at) INCLUDE (kind, id) WHERE pieces = 0""");
+        Map.of(
+                        "SELECT count(*) FROM events", "by_time: totals",
+                        "SELECT tenant, count(*) FROM events GROUP BY 1", "by_time: totals",
+                        "SELECT count(*) FROM events WHERE tenant = 't1'", "by_tenant: totals",
+                        "SELECT kind, count(*) FROM events GROUP BY 1", "by_kind: totals",
+                        "SELECT id FROM events WHERE tenant = 't1' AND kind = 1", "by_kind: entries",
+                        "SELECT id FROM events WHERE tenant = 't1' AND kind IN (1, 2)", "by_tenant: entries",
+                        "SELECT id FROM events WHERE tenant = 't1' AND pieces = 0", "empty: entries")
+                .forEach((sql, expectedSource) -> assertAnswer(local, sql, expectedSource));
+    }
+
+    @Test
+    void matchesParametersWithTheConstantsOfAProjection() {
+        local.execute("CREATE INDEX p ON events USING projection (at) "
+                + "WITH (measures = 'count(*) FILTER (WHERE kind < 3)') WHERE pieces > 0");
+        String sql = "SELECT count(*) FILTER (WHERE kind < $1) FROM events WHERE pieces > $2";
+        Map.of(List.of(3L, 0L), "totals", List.of(4L, 0L), "entries", List.of(3L, 2L), "entries")
+                .forEach((values, expectedSource) -> {
+                    assertThat(local.execute(local.prepare(sql), values.toArray())
+                                    .rows())
+                            .isEqualTo(local.query("SELECT count(code) FROM events WHERE kind < %d AND pieces > %d"
+                                    .formatted(values.getFirst(), values.getLast())));
+                    assertThat(local.execute(local.prepare("EXPLAIN " + sql), values.toArray())
+                                    .rows())
+                            .contains("Projection p: " + expectedSource);
+                });
+    }
+
+    @Test
+    void failsOnlyForTheRowsThatAQuerySelects() {
+        local.execute("CREATE INDEX p ON events USING projection (kind, at) WITH (measures = 'sum(100 / pieces)')");
+        String sql = "SELECT sum(100 / pieces) FROM events WHERE kind = 1";
+        local.expectError(sql, "22012");
+        assertAnswer(local, sql + " AND pieces > 0", "p: entries");
+        assertAnswer(local, sql + " AND at < '2024-03-09 00:05'", "p: totals");
+        local.execute("DELETE FROM events WHERE kind = 1 AND pieces = 0");
+        assertAnswer(local, sql, "p: totals");
+    }
+
+    @Test
+    void keepsTheRowsThatAPolicyOrAViewHides() {
+        local.execute("CREATE ROLE projection_reader LOGIN");
+        local.execute("""
+                CREATE INDEX p ON events USING projection (tenant, at) WITH (groups = 'kind', measures = 'sum(amount)');
+                UPDATE events SET kind = 1 WHERE tenant = 't1' AND kind = 0;
+                CREATE VIEW visible AS SELECT at, kind, amount FROM events WHERE tenant = 't2' AND kind > 0;
+                GRANT SELECT ON visible TO projection_reader""");
+        TestSession reader = openSession(0, "projection_reader");
+        reader.execute("SET read_consistency = strong");
+        reader.expectError("SELECT count(*) FROM events", "42501");
+        String viewSql = "SELECT at::date, sum(amount) FROM visible WHERE 6 / kind > 1 GROUP BY 1 ORDER BY 1";
+        assertAnswer(local, viewSql, "p: totals");
+        assertSameAsScan(reader, viewSql);
+
+        local.execute("""
+                GRANT SELECT (tenant, kind, at) ON events TO projection_reader;
+                ALTER TABLE events ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON events USING (tenant = current_setting('app.tenant'))""");
+        reader.execute("SET app.tenant = 't1'");
+        reader.expectError("SELECT sum(amount) FROM events", "42501");
+        assertSameAsScan(reader, "SELECT tenant, count(*) FROM events WHERE 6 / kind > 0 GROUP BY 1");
+        assertThat(reader.query("SELECT count(*) FROM events")).containsExactly("600");
+        assertThat(reader.query("SELECT count(*) FROM events WHERE tenant = 't2'"))
+                .containsExactly("0");
+        assertSameAsScan(reader, "SELECT at FROM events WHERE 6 / kind > 0 ORDER BY at DESC LIMIT 3");
+        // EXPLAIN hides the plan from this role, so only the reads show that the projection answers.
+        cluster.compactTables(databaseName);
+        Set<String> readKeys = ConcurrentHashMap.newKeySet();
+        cluster.beforeRead = readKeys::add;
+        String sql = "SELECT at::date, count(*) FROM events WHERE 6 / kind > 0 GROUP BY 1 ORDER BY 1";
+        var _ = reader.query(sql);
+        assertThat(readKeys).noneMatch(key -> key.endsWith(".parquet"));
+        assertSameAsScan(reader, sql);
+        cluster.beforeRead = _ -> {};
+        assertThat(readKeys).anyMatch(key -> key.endsWith(".parquet"));
+    }
+
+    @Test
+    void advisesAProjectionThatThenServesLargeQueriesWithoutARowLimit() {
+        local.execute("""
+                CREATE TABLE large AS SELECT n % 2 AS tenant, n % 3 AS kind, n % 1000 AS weight, n AS serial,
+                    timestamp '2024-01-01' + n * interval '1 second' AS at
+                FROM generate_series(1, 1000000) n""");
+        String rows = " FROM large WHERE tenant = 1 AND at >= '2024-01-02'";
+        String totalsSql = "SELECT kind, avg(weight)" + rows + " GROUP BY 1";
+        String entriesSql = "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY weight), count(DISTINCT serial)" + rows;
+        cluster.getEngine(0)
+                .supplySystemTable(
+                        "wharf_index_advice", cluster.getLocalExecutor(0).getColumnCache()::listUnindexedScans);
+        List.of(totalsSql, entriesSql).forEach(local::query);
+        String definition =
+                local.queryValue("SELECT definition FROM wharf_index_advice WHERE definition LIKE '%projection%'");
+        assertThat(definition)
+                .isEqualTo("CREATE INDEX ON public.large USING projection (tenant, at) INCLUDE (weight, serial) "
+                        + "WITH (groups='kind', measures='count(*), sum(weight)')");
+        local.execute(definition);
+        assertAnswer(local, totalsSql, ".*: totals");
+        assertAnswer(local, entriesSql, ".*: entries");
+        assertThat(local.query("SELECT built_fraction, unindexed_files, size_bytes > 0 FROM wharf_index_storage"))
+                .containsExactly("1.0|0|true");
+    }
+}

@@ -1,0 +1,227 @@
+package io.wharf.executor.local.projection;
+
+import io.wharf.data.CastContext;
+import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.plan.ComparisonOperator;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.LosslessCasts;
+import io.wharf.sql.plan.Symbol;
+import io.wharf.table.projection.ProjectionShape.Measure;
+import io.wharf.table.projection.ProjectionShape.MeasureKind;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives, for an expression of a table's rows, its count, sum or extreme over the rows of one total. The result is an expression of
+ * that total's groups, row count and stored measures.
+ */
+final class PartialMeasures {
+    private static final Expression ZERO = new Expression.Constant(SqlType.BIGINT, 0L);
+
+    private final EntryPipeline pipeline;
+    private final List<Symbol> groupSymbols;
+    private final Supplier<Integer> symbolIds;
+    private final Symbol rowCount;
+    private final Map<Measure, Symbol> symbolsByMeasure = new LinkedHashMap<>();
+
+    /** {@code groupSymbols} are the columns that have one value in a total. {@code symbolIds} supplies unused ids. */
+    PartialMeasures(EntryPipeline pipeline, List<Symbol> groupSymbols, Supplier<Integer> symbolIds) {
+        this.pipeline = pipeline;
+        this.groupSymbols = groupSymbols;
+        this.symbolIds = symbolIds;
+        this.rowCount = new Symbol(symbolIds.get(), SqlType.BIGINT);
+    }
+
+    Symbol getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the stored measures that the results so far may read. */
+    Map<Measure, Symbol> getSymbolsByMeasure() {
+        return symbolsByMeasure;
+    }
+
+    /** Returns whether {@code expression}, as the steps evaluate it, has one value for all rows of a total. */
+    boolean isUniform(Expression expression) {
+        SourceColumns sources = new SourceColumns(pipeline, true);
+        sources.addExpression(expression);
+        return groupSymbols.containsAll(sources.getSymbols());
+    }
+
+    private @Nullable Expression findUniformValue(Expression inlined) {
+        Expression value = pipeline.replaceStoredValues(inlined);
+        return isUniform(value) ? value : null;
+    }
+
+    static SqlType getResultType(MeasureKind kind, SqlType valueType) {
+        return kind == MeasureKind.COUNT ? SqlType.BIGINT : kind == MeasureKind.SUM ? SqlType.NUMERIC : valueType;
+    }
+
+    /** Returns {@code kind} of the inlined {@code value}, with the type {@link #getResultType}, or null if the totals do not determine it. */
+    @Nullable
+    Expression deriveMeasure(MeasureKind kind, Expression value) {
+        if (kind == MeasureKind.COUNT && pipeline.isNotNull(value)) {
+            return new Expression.Column(rowCount);
+        }
+        Expression stored = findStoredMeasure(kind, value);
+        if (stored != null) {
+            return stored;
+        }
+        Expression uniform = findUniformValue(value);
+        if (uniform != null) {
+            return repeatValue(kind, uniform, new Expression.Column(rowCount));
+        }
+        return switch (value) {
+            case Expression.Cast cast
+            when LosslessCasts.isLossless(cast) -> {
+                Expression measure = deriveMeasure(kind, cast.operand());
+                yield measure == null ? null : castValue(measure, getResultType(kind, value.type()));
+            }
+            case Expression.Case choice -> {
+                Expression measure = deriveByBranch(kind, choice);
+                yield measure != null ? measure : deriveFromFilteredMeasure(kind, choice);
+            }
+            case Expression.Coalesce(var _, List<Expression> operands)
+            when operands.size() == 2 -> deriveWithDefault(kind, operands.getFirst(), operands.getLast());
+            // Unlike a product of integers, that of numerics cannot overflow.
+            case Expression.Call(var function, List<Expression> factors)
+            when function.name().equals("*") && value.type().kind() == TypeKind.NUMERIC -> {
+                Expression product = deriveProduct(kind, factors.getFirst(), factors.getLast());
+                yield product != null ? product : deriveProduct(kind, factors.getLast(), factors.getFirst());
+            }
+            default -> null;
+        };
+    }
+
+    private @Nullable Expression findStoredMeasure(MeasureKind kind, Expression value) {
+        List<Expression> values = pipeline.getScan().getEntries().keys();
+        for (Measure measure : pipeline.getScan().getShape().measures()) {
+            if (measure.kind() == kind
+                    && measure.columnIndex() < values.size()
+                    && isSameValue(kind, value, values.get(measure.columnIndex()))) {
+                return castValue(readMeasure(measure), getResultType(kind, value.type()));
+            }
+        }
+        return null;
+    }
+
+    /** The binder gives a CASE of one branch another type than its branch has, and a count ignores which value that is. */
+    private boolean isSameValue(MeasureKind kind, Expression value, Expression stored) {
+        Expression.When when = findSoleBranch(value);
+        Expression.When storedWhen = findSoleBranch(stored);
+        if (when == null || storedWhen == null) {
+            return pipeline.tryMatch(value, stored);
+        }
+        Expression result = LosslessCasts.stripCasts(when.result());
+        Expression storedResult = LosslessCasts.stripCasts(storedWhen.result());
+        return ((kind == MeasureKind.COUNT && pipeline.isNotNull(result) && pipeline.isNotNull(storedResult))
+                        || result.equals(storedResult))
+                && pipeline.tryMatch(when.condition(), storedWhen.condition());
+    }
+
+    private static Expression.@Nullable When findSoleBranch(Expression value) {
+        return value instanceof Expression.Case(var _, List<Expression.When> whens, Expression otherwise)
+                        && whens.size() == 1
+                        && LosslessCasts.stripCasts(otherwise) instanceof Expression.Constant constant
+                        && constant.value() == null
+                ? whens.getFirst()
+                : null;
+    }
+
+    Expression readMeasure(Measure measure) {
+        SqlType type = getResultType(
+                measure.kind(), pipeline.getScan().getShape().columnTypes().get(measure.columnIndex()));
+        return new Expression.Column(symbolsByMeasure.computeIfAbsent(measure, _ -> new Symbol(symbolIds.get(), type)));
+    }
+
+    /** Returns {@code kind} of {@code count} rows, at least one, that all have {@code value}. */
+    static Expression repeatValue(MeasureKind kind, Expression value, Expression count) {
+        return switch (kind) {
+            case COUNT -> Expressions.createCase(new Expression.IsNull(value), ZERO, count);
+            case SUM -> applyOperator("*", SqlType.NUMERIC, value, count);
+            case MIN, MAX -> value;
+        };
+    }
+
+    /** All rows of a total take the same branch. */
+    private @Nullable Expression deriveByBranch(MeasureKind kind, Expression.Case choice) {
+        List<Expression.When> whens = new ArrayList<>();
+        for (Expression.When when : choice.whens()) {
+            Expression condition = findUniformValue(when.condition());
+            Expression measure = condition == null ? null : deriveMeasure(kind, when.result());
+            if (condition == null || measure == null) {
+                return null;
+            }
+            whens.add(new Expression.When(condition, measure));
+        }
+        Expression otherwise = deriveMeasure(kind, choice.otherwise());
+        return otherwise == null ? null : new Expression.Case(otherwise.type(), whens, otherwise);
+    }
+
+    /** Derives {@code CASE WHEN p THEN x ELSE y END} from a stored measure with the filter p. */
+    private @Nullable Expression deriveFromFilteredMeasure(MeasureKind kind, Expression.Case choice) {
+        Expression.When when = choice.whens().getFirst();
+        Expression result = LosslessCasts.stripCasts(when.result());
+        if (choice.whens().size() > 1 || !pipeline.isNotNull(result)) {
+            return null;
+        } else if (findSoleBranch(choice) == null) {
+            return deriveWithDefault(kind, Expressions.guardValue(when.result(), when.condition()), choice.otherwise());
+        }
+        Expression count = result instanceof Expression.Constant ? findStoredMeasure(MeasureKind.COUNT, choice) : null;
+        return count == null
+                ? null
+                : Expressions.guardValue(
+                        repeatValue(kind, when.result(), count),
+                        new Expression.Comparison(ComparisonOperator.GREATER, count, ZERO));
+    }
+
+    /** Derives {@code coalesce(value, defaultValue)}. */
+    private @Nullable Expression deriveWithDefault(MeasureKind kind, Expression value, Expression defaultValue) {
+        Expression uniformDefault =
+                kind == MeasureKind.COUNT || kind == MeasureKind.SUM ? findUniformValue(defaultValue) : null;
+        Expression count = uniformDefault == null ? null : deriveMeasure(MeasureKind.COUNT, value);
+        Expression measure = count == null ? null : deriveMeasure(kind, value);
+        if (uniformDefault == null || count == null || measure == null) {
+            return null;
+        }
+        Expression rows = new Expression.Column(rowCount);
+        Expression defaults = repeatValue(kind, uniformDefault, applyOperator("-", SqlType.BIGINT, rows, count));
+        return Expressions.createCase(
+                new Expression.Comparison(ComparisonOperator.EQUAL, count, rows),
+                measure,
+                new Expression.Coalesce(
+                        measure.type(),
+                        List.of(applyOperator("+", measure.type(), measure, defaults), measure, defaults)));
+    }
+
+    private @Nullable Expression deriveProduct(MeasureKind kind, Expression value, Expression factor) {
+        Expression uniformFactor =
+                kind == MeasureKind.COUNT || kind == MeasureKind.SUM ? findUniformValue(factor) : null;
+        Expression measure = uniformFactor == null ? null : deriveMeasure(kind, value);
+        if (uniformFactor == null || measure == null) {
+            return null;
+        }
+        return kind == MeasureKind.COUNT
+                ? repeatValue(kind, uniformFactor, measure)
+                : applyOperator("*", SqlType.NUMERIC, measure, uniformFactor);
+    }
+
+    static Expression applyOperator(String operator, SqlType type, Expression left, Expression right) {
+        return castValue(
+                new Expression.Call(
+                        FunctionCatalog.resolveOperator(operator, List.of(type, type)),
+                        List.of(castValue(left, type), castValue(right, type))),
+                type);
+    }
+
+    static Expression castValue(Expression value, SqlType type) {
+        return value.type().equals(type) ? value : new Expression.Cast(type, value, CastContext.ASSIGNMENT);
+    }
+}

@@ -1,0 +1,177 @@
+package io.wharf.executor.local.projection;
+
+import io.wharf.executor.local.operator.Pipeline;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.Operator;
+import io.wharf.executor.local.runtime.Rows;
+import io.wharf.executor.local.scan.ProjectionScan;
+import io.wharf.executor.local.scan.ProjectionScans;
+import io.wharf.executor.local.scan.ProjectionSelection;
+import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
+import io.wharf.table.projection.ProjectionReader.TimeOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** GROUP BY over a pipeline whose table has projections. Each execution takes stored totals, else entries, else the table. */
+public final class ProjectionAggregate implements Operator {
+    /** Reading the totals of all prefixes of a projection is assumed to cost as much as this many entries. */
+    private static final long ALL_PREFIXES_ROW_COUNT = 500_000;
+
+    private final Plan.Aggregate plan;
+    private final Pipeline input;
+    private final ProjectionScans scans;
+    private final Operator tableAggregate;
+    private final GroupingSets aggregate;
+    private final List<TotalsPlan> totalsPlans = new ArrayList<>();
+    private final List<EntryPlan> entryPlans = new ArrayList<>();
+    private final Map<ProjectionScan, String> refusalsByScan = new HashMap<>();
+
+    private ProjectionAggregate(Plan.Aggregate plan, Pipeline input, Operator tableAggregate) {
+        this.plan = plan;
+        this.input = input;
+        this.scans = input.access().getProjections();
+        this.tableAggregate = tableAggregate;
+        this.aggregate = new GroupingSets(plan);
+        List<Symbol> inputs = Stream.concat(
+                        plan.keys().stream(), plan.calls().stream().flatMap(TotalsPlan::streamInputs))
+                .toList();
+        for (ProjectionScan scan : scans.listScans()) {
+            boolean hasTotals = totalsPlans.addAll(TotalsPlan.compilePlans(plan, input, null, scan));
+            if (!entryPlans.addAll(EntryPlan.compilePlans(input, scan, inputs)) && !hasTotals) {
+                refusalsByScan.put(
+                        scan,
+                        "it lacks "
+                                + scans.describeColumn(
+                                        Objects.requireNonNull(EntryPlan.findMissingColumn(input, scan, inputs))));
+            }
+        }
+    }
+
+    /** Returns an operator for {@code plan}, whose input is {@code input}, that runs {@code tableAggregate} if no projection serves it. */
+    public static Operator compileAggregate(Plan.Aggregate plan, Operator input, Operator tableAggregate) {
+        if (!GroupingSets.isSupported(plan)) {
+            return tableAggregate;
+        }
+        Operator operator = tableAggregate;
+        for (TotalsJoin join : TotalsJoin.listJoins(input)) {
+            operator = JoinedAggregate.compileAggregate(plan, join, operator);
+        }
+        return input instanceof Pipeline pipeline
+                        && !pipeline.access().getProjections().listScans().isEmpty()
+                        && !pipeline.isVolatile()
+                ? new ProjectionAggregate(plan, pipeline, operator)
+                : operator;
+    }
+
+    /** Returns whether {@code operator}, a result of {@link #compileAggregate}, can avoid a scan however many rows its window has. */
+    public static boolean mayAvoidScan(Operator operator) {
+        return operator instanceof JoinedAggregate
+                || (operator instanceof ProjectionAggregate aggregate
+                        && (!aggregate.totalsPlans.isEmpty()
+                                || (aggregate.entryPlans.stream()
+                                                .anyMatch(plan -> plan.getPipeline()
+                                                                .getScan()
+                                                                .getShape()
+                                                                .prefixColumnCount()
+                                                        > 0)
+                                        && aggregate.input.access().hasEqualityCondition())));
+    }
+
+    @Override
+    public Rows execute(Execution execution) {
+        if (execution.isExplaining()) {
+            refusalsByScan.forEach((scan, reason) -> scan.recordRefusal(reason, execution));
+        }
+        Rows rows = tryExecute(scans.bindScans(scan -> !refusalsByScan.containsKey(scan), null, execution), execution);
+        return rows != null ? rows : tableAggregate.execute(execution);
+    }
+
+    private @Nullable Rows tryExecute(ProjectionScans.Binding binding, Execution execution) {
+        TotalsPlan.Choice totals = TotalsPlan.choosePlan(totalsPlans, binding, execution);
+        if (totals != null) {
+            ProjectionSelection totalsSelection = totals.selection();
+            // The totals of many keys may outnumber the entries that another projection has for the selected keys or
+            // times.
+            ProjectionSelection entries = binding.chooseEntries(
+                    other -> !other.equals(totalsSelection)
+                            && (!totalsSelection.hasWholePrefix()
+                                    || other.getBoundColumnCount() > totalsSelection.getBoundColumnCount())
+                            && EntryPlan.findPlan(entryPlans, other, execution) != null,
+                    ALL_PREFIXES_ROW_COUNT);
+            Rows rows = entries == null
+                    ? totals.plan().tryExecute(totalsSelection, null, execution)
+                    : tryAggregateEntries(entries, execution);
+            if (rows != null) {
+                return rows;
+            }
+        }
+        ProjectionSelection ordered =
+                binding.chooseOrderedEntries(candidate -> findExtremePlan(candidate, execution) != null);
+        if (ordered != null) {
+            return tryFindExtremeTimes(ordered, execution);
+        }
+        ProjectionSelection entries = binding.chooseEntries(
+                candidate -> EntryPlan.findPlan(entryPlans, candidate, execution) != null, Long.MAX_VALUE);
+        return entries == null ? null : tryAggregateEntries(entries, execution);
+    }
+
+    private @Nullable Rows tryAggregateEntries(ProjectionSelection selection, Execution execution) {
+        EntryPlan entries = Objects.requireNonNull(EntryPlan.findPlan(entryPlans, selection, execution));
+        boolean[] isComplete = {false};
+        Rows groups = aggregate.aggregateChunks(
+                execution,
+                consumer -> isComplete[0] =
+                        entries.tryReadEntries(selection, TimeOrder.UNORDERED, null, execution, batch -> {
+                            consumer.accept(entries.applySteps(Rows.of(entries.getSymbols(), batch), execution));
+                            return true;
+                        }));
+        return isComplete[0] ? recordUse(selection, "entries", groups, execution) : null;
+    }
+
+    /** Returns the plan for {@code selection} if the aggregate has no keys, and only the extremes of its time column. */
+    private @Nullable EntryPlan findExtremePlan(ProjectionSelection selection, Execution execution) {
+        boolean hasOnlyExtremes = plan.keys().isEmpty()
+                && !plan.calls().isEmpty()
+                && plan.calls().stream()
+                        .allMatch(call -> (call.function().name().equals("min")
+                                        || call.function().name().equals("max"))
+                                && call.filter() == null
+                                && selection
+                                        .scan()
+                                        .getTimeColumn()
+                                        .equals(input.findColumn(new Expression.Column(
+                                                call.arguments().getFirst()))));
+        return hasOnlyExtremes ? EntryPlan.findPlan(entryPlans, selection, execution) : null;
+    }
+
+    /** Aggregates, from each end that a call needs, the first batch that has a matching row. */
+    private @Nullable Rows tryFindExtremeTimes(ProjectionSelection selection, Execution execution) {
+        EntryPlan entries = Objects.requireNonNull(findExtremePlan(selection, execution));
+        ProjectionSelection timed = selection.restrictTimes(selection.minimumTime(), false);
+        ReadLimit limit = new ReadLimit(selection);
+        boolean[] isComplete = {false};
+        Rows groups = aggregate.aggregateChunks(
+                execution,
+                consumer -> isComplete[0] = plan.calls().stream()
+                        .map(call -> call.function().name().equals("min") ? TimeOrder.ASCENDING : TimeOrder.DESCENDING)
+                        .distinct()
+                        .allMatch(order -> entries.tryReadEntries(timed, order, 1, execution, batch -> {
+                            Rows rows = entries.applySteps(Rows.of(entries.getSymbols(), batch), execution);
+                            consumer.accept(rows);
+                            return rows.getRowCount() == 0 && limit.tryAddRows(batch.rowCount());
+                        })));
+        return isComplete[0] && !limit.isExceeded() ? recordUse(selection, "ordered entries", groups, execution) : null;
+    }
+
+    private static Rows recordUse(ProjectionSelection selection, String source, Rows rows, Execution execution) {
+        execution.recordProjectionUse(selection.scan().getName(), source);
+        return rows;
+    }
+}

@@ -1,0 +1,127 @@
+package io.wharf.executor.local.scan;
+
+import io.wharf.common.AllocationBudget;
+import io.wharf.data.TypeKind;
+import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
+import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.runtime.Subquery;
+import io.wharf.table.projection.ProjectionReader;
+import io.wharf.table.projection.ProjectionShape;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of a projection that hold all rows that one execution of a scan needs. Their times satisfy each condition of the scan
+ * that is an exact range of the time column.
+ *
+ * @param prefixes see {@link ProjectionReader.Selection#prefixes}
+ * @param maximumTime inclusive
+ */
+public record ProjectionSelection(
+        ProjectionScan scan,
+        ProjectionReader reader,
+        RowBatch prefixes,
+        long minimumTime,
+        long maximumTime,
+        boolean includesNullTimes) {
+    /** How many rows of the budget the filters and joins may use for one entry. */
+    private static final int ALLOWANCE_PER_ROW = 2 * Subquery.RUN_COST;
+
+    public int getBoundColumnCount() {
+        return prefixes.columns().size();
+    }
+
+    /** Returns whether the values of all prefix columns are known, so that the entries are one range of times for each. */
+    public boolean hasWholePrefix() {
+        return getBoundColumnCount() == scan.getShape().prefixColumnCount();
+    }
+
+    boolean hasTimeRange() {
+        return minimumTime != Long.MIN_VALUE || maximumTime != Long.MAX_VALUE;
+    }
+
+    public boolean isEmpty() {
+        return prefixes.rowCount() == 0 || minimumTime > maximumTime;
+    }
+
+    public ProjectionSelection restrictTimes(long newMinimumTime, boolean newIncludesNullTimes) {
+        return new ProjectionSelection(scan, reader, prefixes, newMinimumTime, maximumTime, newIncludesNullTimes);
+    }
+
+    /** Returns the exact number of rows, from stored totals. */
+    public long countRows() {
+        if (isEmpty()) {
+            return 0;
+        }
+        RowBatch totals = readTotals(new long[] {minimumTime}, List.of(), List.of());
+        return Arrays.stream(((LongVector) totals.getColumn(1)).getValues(), 0, totals.rowCount())
+                .sum();
+    }
+
+    /** See {@link ProjectionReader#readTotals}. {@code intervalStarts} ascend from {@link #minimumTime}. The selection is not empty. */
+    public RowBatch readTotals(
+            long[] intervalStarts, List<Integer> groupColumnIndexes, List<ProjectionShape.Measure> measures) {
+        return reader.readTotals(divideTimes(intervalStarts), groupColumnIndexes, measures);
+    }
+
+    /**
+     * Passes batches of {@code columnIndexes} to {@code consumer} while that returns true. They cost no row budget, and the consumer's
+     * memory is refunded as by {@link AllocationBudget#runStreamingStep}.
+     */
+    public void readRows(
+            List<Integer> columnIndexes,
+            ProjectionReader.TimeOrder order,
+            @Nullable Integer expectedRowCount,
+            Execution execution,
+            Predicate<RowBatch> consumer) {
+        if (isEmpty()) {
+            return;
+        }
+        boolean[] continues = {true};
+        try (RowStream rows =
+                reader.readRows(divideTimes(new long[] {minimumTime}), columnIndexes, order, expectedRowCount)) {
+            while (continues[0]) {
+                AllocationBudget.runStreamingStep(() -> {
+                    RowBatch batch = rows.readBatch();
+                    continues[0] = batch != null
+                            && (batch.rowCount() == 0
+                                    || processRows(batch.rowCount(), execution, () -> consumer.test(batch)));
+                });
+            }
+        }
+    }
+
+    /** Runs {@code work} on {@code rowCount} entries or totals, with a row budget of its own. */
+    public static <T> T processRows(int rowCount, Execution execution, Supplier<T> work) {
+        return execution.runWithAllowance((long) ALLOWANCE_PER_ROW * rowCount, () -> {
+            execution.chargeRows(rowCount);
+            return work.get();
+        });
+    }
+
+    /**
+     * A reader includes a last bound of {@code Long.MAX_VALUE}, which is an infinite timestamp. The value before it is no timestamp, and
+     * so separates it from the finite ones.
+     */
+    private ProjectionReader.Selection divideTimes(long[] intervalStarts) {
+        long separator = Long.MAX_VALUE - 1;
+        long[] bounds = Arrays.copyOf(intervalStarts, intervalStarts.length + 1);
+        int lastIndex = intervalStarts.length - 1;
+        if (maximumTime == separator || bounds[lastIndex] >= separator) {
+            if (scan.getTimeColumn().type().kind() == TypeKind.BIGINT
+                    || (bounds[lastIndex] >= separator && maximumTime == separator)
+                    || (lastIndex > 0 && bounds[lastIndex - 1] >= separator)) {
+                throw new FallbackException("a bound of a projection's time column is " + separator);
+            }
+            bounds[lastIndex] = Math.min(bounds[lastIndex], separator);
+        }
+        bounds[lastIndex + 1] = maximumTime >= separator ? maximumTime : maximumTime + 1;
+        return new ProjectionReader.Selection(prefixes, bounds, includesNullTimes);
+    }
+}
