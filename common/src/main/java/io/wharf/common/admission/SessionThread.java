@@ -1,5 +1,7 @@
 package io.wharf.common.admission;
 
+import java.util.Objects;
+import io.wharf.common.cpu.CpuAccount;
 import io.wharf.common.WharfException;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -24,7 +26,27 @@ public final class SessionThread {
     /** A shorter interval counts whole, which saves a system call. */
     private static final long MIN_MEASURED_NANOS = Duration.ofMillis(1).toNanos();
 
+    /** One run of a virtual thread on a carrier. Only that carrier uses it. */
+    private final class Interval {
+        private final long carrierId = Thread.currentThread().threadId();
+        private final long startNanos = System.nanoTime();
+        private final long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+        private long chargedNanos;
+
+        /** Adds the CPU time since the last call to the account. */
+        void chargeTime() {
+            long elapsedNanos = System.nanoTime() - startNanos;
+            long cpuNanos = elapsedNanos < MIN_MEASURED_NANOS
+                    ? elapsedNanos
+                    : Math.max(chargedNanos, THREADS.getThreadCpuTime(carrierId) - startCpuNanos);
+            cpuAccount.addNanos(cpuNanos - chargedNanos);
+            chargedNanos = cpuNanos;
+        }
+    }
+
     private final SessionScheduler scheduler;
+    private final CpuAccount cpuAccount = new CpuAccount();
+    private @Nullable Interval ownInterval;
     /** The task that runs this thread, as opposed to those of the threads that it starts. */
     private volatile @Nullable Runnable ownContinuation;
 
@@ -52,7 +74,7 @@ public final class SessionThread {
         try {
             Executor executor = this::submitContinuation;
             return ((Thread.Builder) BUILDER_CONSTRUCTOR.newInstance(executor)).unstarted(() -> {
-                ScopedValue.where(CURRENT, this).run(task);
+                cpuAccount.bindAccount().where(CURRENT, this).run(task);
                 scheduler.recordSessionEnd();
             });
         } catch (ReflectiveOperationException exception) {
@@ -63,6 +85,16 @@ public final class SessionThread {
     /** Returns the instance whose thread is the caller. */
     public static SessionThread getCurrent() {
         return CURRENT.get();
+    }
+
+    /** Returns the CPU time that the caller's session has used since the last call, on all threads. It is 0 on any other than a session's thread. */
+    public static long takeCpuNanos() {
+        if (!CURRENT.isBound()) {
+            return 0;
+        }
+        SessionThread thread = CURRENT.get();
+        Objects.requireNonNull(thread.ownInterval).chargeTime();
+        return thread.cpuAccount.takeNanos();
     }
 
     /** Makes the carriers poll {@code socket}, until the result is closed. */
@@ -178,7 +210,7 @@ public final class SessionThread {
             ownContinuation = continuation;
         }
         if (!continuation.equals(ownContinuation)) {
-            scheduler.submitStartedRequest(continuation, System.nanoTime(), runNanos, 0);
+            scheduler.submitStartedRequest(() -> runChildInterval(continuation), System.nanoTime(), runNanos, 0);
         } else if (awaitsRequest) {
             awaitsRequest = false;
             arrivalNanos = System.nanoTime();
@@ -204,10 +236,19 @@ public final class SessionThread {
 
     private void runInterval(Runnable continuation) {
         carrier.set(Thread.currentThread());
-        intervalStartNanos = System.nanoTime();
-        intervalStartCpuNanos = THREADS.getCurrentThreadCpuTime();
+        Interval interval = new Interval();
+        ownInterval = interval;
+        intervalStartNanos = interval.startNanos;
+        intervalStartCpuNanos = interval.startCpuNanos;
         continuation.run();
         carrier.compareAndSet(Thread.currentThread(), null);
+        interval.chargeTime();
+    }
+
+    private void runChildInterval(Runnable continuation) {
+        Interval interval = new Interval();
+        continuation.run();
+        interval.chargeTime();
     }
 
     /** The JDK has no public way to give a virtual thread a scheduler. This one needs {@code --add-opens java.base/java.lang}. */

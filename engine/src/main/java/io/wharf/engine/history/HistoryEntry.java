@@ -76,7 +76,7 @@ public record HistoryEntry(Key key, Usage usage) {
                     cpuMicros);
         }
 
-        Usage withCpuShare(double cpuMicrosPerMicro) {
+        public Usage withCpuMicros(long usedCpuMicros) {
             return new Usage(
                     callCount,
                     startMicros,
@@ -86,7 +86,7 @@ public record HistoryEntry(Key key, Usage usage) {
                     maxMicros,
                     rowCount,
                     fetchedBytes,
-                    Math.round((double) totalMicros * cpuMicrosPerMicro));
+                    usedCpuMicros);
         }
     }
 }

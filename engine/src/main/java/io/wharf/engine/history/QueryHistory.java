@@ -48,7 +48,6 @@ public final class QueryHistory implements AutoCloseable {
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("query-history").daemon().factory());
-    private Map<Long, Long> cpuMicrosByProcess = Map.of();
 
     public QueryHistory(ObjectStore store, ClusterClock clock, String nodeId, String groupName) {
         this.store = store;
@@ -149,28 +148,13 @@ public final class QueryHistory implements AutoCloseable {
             // A segment expires by the time in its key, which therefore must not be early.
             Instant now = toInstant(clock.readTime().getLatestMicros());
             long clockErrorMicros = clock.measureErrorMicros();
-            audit.flushEntries(now, clockErrorMicros, 0);
+            audit.flushEntries(now, clockErrorMicros);
             if (includesStatements) {
-                statements.flushEntries(now, clockErrorMicros, measureCpuMicros());
+                statements.flushEntries(now, clockErrorMicros);
             }
         } finally {
             flushLock.unlock();
         }
-    }
-
-    /** Returns the CPU time of this process and its query workers since the last call. */
-    private long measureCpuMicros() {
-        Map<Long, Long> previous = cpuMicrosByProcess;
-        cpuMicrosByProcess = Stream.concat(
-                        Stream.of(ProcessHandle.current()),
-                        ProcessHandle.current().children())
-                .collect(Collectors.toMap(
-                        ProcessHandle::pid,
-                        process -> TimeUnit.MICROSECONDS.convert(
-                                process.info().totalCpuDuration().orElse(Duration.ZERO))));
-        return cpuMicrosByProcess.entrySet().stream()
-                .mapToLong(entry -> Math.max(0, entry.getValue() - previous.getOrDefault(entry.getKey(), 0L)))
-                .sum();
     }
 
     @Override

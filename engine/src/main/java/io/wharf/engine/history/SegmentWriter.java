@@ -52,8 +52,8 @@ final class SegmentWriter {
         }
     }
 
-    /** Divides {@code cpuMicros} among the new entries by their durations, and subtracts {@code clockErrorMicros} from their times. After a failure, the next call stores them. */
-    void flushEntries(Instant now, long clockErrorMicros, long cpuMicros) {
+    /** Stores the new entries, with {@code clockErrorMicros} subtracted from their times. After a failure, the next call stores them. */
+    void flushEntries(Instant now, long clockErrorMicros) {
         storeSegment();
         if (pendingEntries.isEmpty()) {
             return;
@@ -66,17 +66,9 @@ final class SegmentWriter {
         List<HistoryEntry> entries = List.copyOf(pendingEntries.keySet()).stream()
                 .map(key -> new HistoryEntry(key, Objects.requireNonNull(pendingEntries.remove(key))))
                 .toList();
-        double cpuShare = Math.min(
-                Runtime.getRuntime().availableProcessors(),
-                (double) cpuMicros
-                        / (double) Math.max(
-                                1,
-                                entries.stream()
-                                        .mapToLong(entry -> entry.usage().totalMicros())
-                                        .sum()));
         entries.forEach(entry -> segmentEntries.merge(
                 entry.key(),
-                entry.usage().withCpuShare(cpuShare).shiftTimes(-clockErrorMicros),
+                entry.usage().shiftTimes(-clockErrorMicros),
                 HistoryEntry.Usage::addUsage));
         isStored = false;
         storeSegment();

@@ -1,5 +1,7 @@
 package io.wharf.engine.session;
 
+import java.util.concurrent.TimeUnit;
+import io.wharf.common.admission.SessionThread;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
 import io.wharf.catalog.DatabaseSetting;
@@ -207,6 +209,7 @@ final class SessionState implements TransactionManager.Listener {
 
     /** A definition or a slow statement has an entry of its own. Any other statement that admission has refused has none. */
     void recordStatement(String text, boolean isDefinition, @Nullable SqlState error, HistoryEntry.Usage usage) {
+        long cpuMicros = TimeUnit.NANOSECONDS.toMicros(SessionThread.takeCpuNanos());
         if (!hasHistory() || (error == SqlState.INSUFFICIENT_RESOURCES && !isDefinition)) {
             return;
         }
@@ -222,7 +225,7 @@ final class SessionState implements TransactionManager.Listener {
                                 isDefinition || usage.maxMicros() >= QueryHistory.SLOW_STATEMENT_MICROS
                                         ? usage.startMicros()
                                         : 0),
-                        usage);
+                        usage.withCpuMicros(cpuMicros));
     }
 
     WharfException redactViolation(WharfException error) {

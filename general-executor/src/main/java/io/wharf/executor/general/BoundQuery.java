@@ -50,6 +50,9 @@ final class BoundQuery {
     /** A JSON function runs in Java, and takes as long as DuckDB needs for this many rows. */
     private static final int JSON_ROW_COST = 10;
 
+    /** A query that calls {@code pg_sleep} on up to this many rows does little else. */
+    private static final int MAX_SLEEPING_ROW_COUNT = 1000;
+
     private final Plan plan;
     private final SessionContext session;
     private final Cancellation cancellation;
@@ -165,6 +168,9 @@ final class BoundQuery {
     }
 
     String printSql(QueryResources resources) {
+        if (callsSleep && rowCount <= MAX_SLEEPING_ROW_COUNT) {
+            resources.markAsSleeping();
+        }
         PrintTarget target = new PrintTarget() {
             @Override
             public String printScan(Plan.TableScan scan, List<Symbol> symbols) {

@@ -1,5 +1,6 @@
 package io.wharf.executor.general;
 
+import io.wharf.common.cpu.CpuAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
@@ -42,7 +43,7 @@ final class LaneRace {
         Cancellation heavy = deriveCancellation(statement);
         CompletableFuture<RowStream> winner = new CompletableFuture<>();
         CompletableFuture<Boolean> heavyWins = CompletableFuture.supplyAsync(
-                () -> offerResult(winner, startHeavy.apply(heavy), light), Thread::startVirtualThread);
+                () -> offerResult(winner, startHeavy.apply(heavy), light), CpuAccount.wrapExecutor(Thread::startVirtualThread));
         try {
             Optional.ofNullable(startLight.apply(light)).ifPresent(rows -> offerResult(winner, rows, heavy));
         } catch (RuntimeException | Error failure) {

@@ -48,6 +48,7 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
     private final List<SegmentWindows> windows = new ArrayList<>();
     private volatile boolean closed;
     private volatile boolean hasSideEffects;
+    private boolean onlySleeps;
 
     /** {@code admitFetch} decides on each miss before the first side effect. If it returns false, the query fails. */
     QueryResources(Lane lane, DataFileCache fileCache, BooleanSupplier admitFetch) {
@@ -120,6 +121,15 @@ final class QueryResources implements WorkerConnection.RequestHandler, AutoClose
                 new PrintedQuery.LivenessTest(
                         files.stream().map(vectors::shareMask).toList()),
                 List.of(fileIndexSql, positionSql));
+    }
+
+    /** Exempts the query from a share of the CPU time that the worker spends on others. */
+    void markAsSleeping() {
+        onlySleeps = true;
+    }
+
+    boolean onlySleeps() {
+        return onlySleeps;
     }
 
     QueryScans getScans() {

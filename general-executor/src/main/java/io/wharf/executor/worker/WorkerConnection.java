@@ -59,6 +59,11 @@ public final class WorkerConnection implements AutoCloseable {
         return rows;
     }
 
+    /** Like {@link #requestRows}, and charges the caller's session for its share of the worker's CPU time. */
+    public WorkerMessage.Rows requestChargedRows(WorkerMessage request, RequestHandler handler) {
+        return process.getCpu().measureRequest(() -> requestRows(request, handler));
+    }
+
     private WorkerMessage receiveResponse(RequestHandler handler) {
         try {
             while (true) {

@@ -1,5 +1,7 @@
 package io.wharf.executor.worker;
 
+import io.wharf.common.cpu.ProcessCpu;
+import io.wharf.common.cpu.SharedCpu;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -36,6 +38,7 @@ final class WorkerProcess {
     private final String token = UUID.randomUUID().toString();
     private final Path directory;
     private final Process process;
+    private final SharedCpu cpu;
     private final Queue<WorkerConnection> idleConnections =
             Collections.asLifoQueue(new LinkedBlockingDeque<>(MAX_IDLE_CONNECTION_COUNT));
     /** True when the process accepts connections, or false if it has exited before that. */
@@ -56,12 +59,18 @@ final class WorkerProcess {
             Files.delete(directory);
             throw exception;
         }
+        long processId = process.pid();
+        cpu = new SharedCpu(() -> ProcessCpu.readNanos(processId));
         monitorThread = Thread.ofPlatform()
                 .name(settings.name() + "-worker-monitor")
                 .daemon()
                 .start(() -> monitorProcess(restartAction));
         MessageSerialization.writeValue(process.getOutputStream(), settings);
         MessageSerialization.writeValue(process.getOutputStream(), token);
+    }
+
+    SharedCpu getCpu() {
+        return cpu;
     }
 
     boolean isRunning() {

@@ -1,5 +1,6 @@
 package io.wharf.server.console;
 
+import io.wharf.common.cpu.ProcessCpu;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import io.wharf.commit.CommitService;
@@ -66,11 +67,7 @@ public final class ActivityRecorder implements AutoCloseable {
     private synchronized NodeReport createReport(int httpPort, NodeReport.@Nullable Health health) {
         return new NodeReport(
                 server.getSessionCount(),
-                ProcessHandle.current()
-                        .info()
-                        .totalCpuDuration()
-                        .orElse(Duration.ZERO)
-                        .toMillis(),
+TimeUnit.NANOSECONDS.toMillis(ProcessCpu.readNodeNanos()),
                 StatementCounts.readProcessTotals(),
                 List.copyOf(windows).reversed(),
                 selectLongestStatements(engine.listRunningStatements()),

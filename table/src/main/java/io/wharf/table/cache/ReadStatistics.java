@@ -1,5 +1,6 @@
 package io.wharf.table.cache;
 
+import io.wharf.common.cpu.CpuAccount;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -44,13 +45,13 @@ public final class ReadStatistics {
         return ScopedValue.where(STATEMENT, this).call(work::get);
     }
 
-    /** Returns a task for another thread, whose reads count for the caller's enclosing {@link #measureReads}. */
+    /** Returns a task for another thread, whose reads count for the caller's enclosing {@link #measureReads}, and its CPU time for the caller's session. */
     public static <T> Supplier<T> propagateScope(Supplier<T> task) {
         if (!STATEMENT.isBound()) {
             return task;
         }
         ReadStatistics statistics = STATEMENT.get();
-        return () -> statistics.measureReads(task);
+        return CpuAccount.propagateAccount(() -> statistics.measureReads(task));
     }
 
     /** Like {@link #propagateScope}, for all tasks of the returned executor. */
@@ -59,7 +60,7 @@ public final class ReadStatistics {
             return executor;
         }
         ScopedValue.Carrier scope = ScopedValue.where(STATEMENT, STATEMENT.get());
-        return task -> executor.execute(() -> scope.run(task));
+        return CpuAccount.wrapExecutor(task -> executor.execute(() -> scope.run(task)));
     }
 
     void recordRead(long sizeBytes) {

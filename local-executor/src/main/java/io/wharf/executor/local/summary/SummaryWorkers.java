@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.common.cpu.CpuAccount;
 import com.google.common.base.Throwables;
 import java.util.List;
 import java.util.Queue;
@@ -39,7 +40,7 @@ final class SummaryWorkers implements AutoCloseable {
             }
         };
         for (int index = 0; index < Math.min(threadCount, tasks.size() - 1); index++) {
-            threads.execute(() -> {
+            CpuAccount.wrapExecutor(threads).execute(() -> {
                 // The phaser terminates when its last party deregisters, and then refuses new ones.
                 if (!queue.isEmpty() && runningThreads.register() >= 0) {
                     work.run();
