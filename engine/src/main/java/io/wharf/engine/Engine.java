@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import io.wharf.engine.session.ClusterActivity;
 import com.google.common.base.Ascii;
 import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
@@ -109,6 +110,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 new AtomicReference<>(),
                 timer,
                 new AtomicReference<>());
+        ClusterActivity.serveSessions(sessions, commitService);
         accessMigration = new AccessMigration(services.policies());
         snapshotAccount = MemoryPool.HEAP.openAccount(
                 MemoryUse.OPEN_SNAPSHOTS, options.sessionLimits().maxSnapshotBytes());

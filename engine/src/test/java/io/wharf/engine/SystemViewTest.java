@@ -71,6 +71,33 @@ class SystemViewTest extends EngineTestBase {
     }
 
     @Test
+    void showsSessionsOfOtherNodesWithTheirLockWaits() throws Exception {
+        local.execute("CREATE USER analyst");
+        TestSession analyst = openSession(1, "analyst");
+        TestSession ownSession = openSession(0, "analyst");
+        TestSession waiter = openSession(0);
+        String selectActivity =
+                "SELECT node_id, group_name, state, wait_event_type, wait_event, query FROM pg_stat_activity WHERE pid = ";
+        local.execute("BEGIN; LOCK TABLE accounts");
+        runConcurrently(2, threadIndex -> {
+            if (threadIndex == 0) {
+                waiter.execute("BEGIN; LOCK TABLE accounts");
+                return;
+            }
+            try {
+                await().untilAsserted(() -> assertThat(remote.queryValue(selectActivity + waiter.processId))
+                        .isEqualToIgnoringCase("ingest-0|ingest|active|Lock|relation|LOCK TABLE accounts"));
+            } finally {
+                local.execute("COMMIT");
+            }
+        });
+        assertThat(remote.queryValue(selectActivity + waiter.processId))
+                .isEqualTo("ingest-0|ingest|idle in transaction|null|null|null");
+        assertThat(analyst.query(selectActivity + waiter.processId)).isEmpty();
+        assertThat(analyst.query(selectActivity + ownSession.processId)).hasSize(1);
+    }
+
+    @Test
     void cancelsSessionsOfOtherNodesOnlyWithPermission() throws Exception {
         local.execute("CREATE USER runner");
         local.execute("CREATE USER bystander");

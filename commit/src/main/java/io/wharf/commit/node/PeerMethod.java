@@ -27,6 +27,8 @@ public enum PeerMethod {
     REPORT_ACTIVITY(30, TrafficClass.CONTROL),
     /** Asks a node to cancel the statement of one of its sessions, or to end the session. */
     CANCEL_SESSION(31, TrafficClass.CONTROL),
+    /** Asks a node for its sessions, in JSON. */
+    LIST_SESSIONS(32, TrafficClass.CONTROL),
     /** Asks a node for samples of its frequent queries, in JSON. */
     LIST_RECURRING_QUERIES(35, TrafficClass.CONTROL),
     /** Asks a node to discard the numbers that it has reserved. The payload is {@code <counter id>@<database id>}. */

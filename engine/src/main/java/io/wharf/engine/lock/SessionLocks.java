@@ -37,6 +37,8 @@ public final class SessionLocks {
     /** Present while the session holds or awaits a lock. */
     private volatile LockTable.@Nullable Holder holder;
 
+    private volatile @Nullable LockRequest awaitedRequest;
+
     /** Whether a commit that the session sent under its locks may still apply. */
     private boolean hasUndecidedCommit;
 
@@ -74,6 +76,7 @@ public final class SessionLocks {
                 if (timeoutMillis > 0 && stopwatch.elapsed().toMillis() >= timeoutMillis) {
                     throw new WharfException(SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
                 }
+                awaitedRequest = request;
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(backoffMillis));
                 Cancellation.checkWait();
             }
@@ -81,8 +84,15 @@ public final class SessionLocks {
             locks.add(request);
             return true;
         } finally {
+            awaitedRequest = null;
             removeUnheldEntries(List.of(request));
         }
+    }
+
+    /** Returns PostgreSQL's wait event for the lock that another session blocks, or null if there is none. It does not wait. */
+    public @Nullable String findAwaitedLockType() {
+        LockRequest request = awaitedRequest;
+        return request == null ? null : request.target() == LockRequest.Target.RELATION ? "relation" : "advisory";
     }
 
     /** Returns false if the session has no session-level lock {@code request}. */

@@ -35,6 +35,8 @@ final class ActiveStatement {
     /** Present during work that has no run. */
     private volatile @Nullable Cancellation phaseCancellation;
 
+    private volatile ClusterActivity.@Nullable Statement utility;
+
     private volatile long idleStartNanos = System.nanoTime();
     private @Nullable ScheduledFuture<?> timeout;
 
@@ -188,6 +190,23 @@ final class ActiveStatement {
     @Nullable
     StatementRun findRun() {
         return run;
+    }
+
+    /** Sets the running statement that has no {@link StatementRun}, or null after it. */
+    void setUtility(ClusterActivity.@Nullable Statement statement) {
+        utility = statement;
+    }
+
+    /** Returns the running statement of either kind, if there is one. Any thread may call this. */
+    ClusterActivity.@Nullable Statement describeStatement() {
+        StatementRun currentRun = run;
+        return currentRun == null
+                ? utility
+                : new ClusterActivity.Statement(
+                        currentRun.getDisplayText(),
+                        currentRun.getStatementStartMicros(),
+                        currentRun.getTransactionStartMicros(),
+                        currentRun.getChangedRowCount());
     }
 
     /** Any thread may call this. */

@@ -31,8 +31,6 @@ import java.util.stream.Stream;
 
 /** The rows of the system tables that describe running work, nodes, ownership and storage. */
 final class OperationalViews {
-    private static final String HIDDEN_QUERY = "<insufficient privilege>";
-
     private OperationalViews() {}
 
     /** Returns the rows that {@code access} may see; none for any other table. */
@@ -42,11 +40,7 @@ final class OperationalViews {
         Principal viewer = access.getPrincipal();
         Visibility visibility = new Visibility(viewer, session.services.groupName());
         return switch (tableName) {
-            case "pg_stat_activity" ->
-                session.services.sessions().getSessions().stream()
-                        .filter(other -> visibility.showsDatabase(other.loginAccess.getDatabase()))
-                        .map(other -> describeSession(other, viewer))
-                        .toList();
+            case "pg_stat_activity" -> ClusterActivity.listRows(session, viewer, visibility);
             case "wharf_statement_history" -> session.services.history().listRows(viewer);
             case "pg_subscription", "pg_subscription_rel", "pg_stat_subscription", "pg_stat_subscription_stats" ->
                 Optional.ofNullable(session.services.subscriptions().get())
@@ -162,37 +156,6 @@ final class OperationalViews {
                 .suppliedTables()
                 .getOrDefault(tableName, List::of)
                 .get();
-    }
-
-    private static Map<String, Object> describeSession(SessionState session, Principal viewer) {
-        Map<String, Object> row = new HashMap<>();
-        row.put("pid", session.processId);
-        row.put("datname", session.getDatabaseName());
-        row.put("usename", session.userName);
-        row.put("application_name", session.settings.getValues().getValue(Settings.APPLICATION_NAME));
-        if (!viewer.actsAsRoleId(session.loginAccess.getRoleId())) {
-            row.put("query", HIDDEN_QUERY);
-            return row;
-        }
-        row.put("backend_start", session.startMicros);
-        StatementRun run = session.activeStatement.findRun();
-        if (run == null) {
-            row.put(
-                    "state",
-                    switch (session.transactions.getStatus()) {
-                        case IDLE -> "idle";
-                        case IN_TRANSACTION -> "idle in transaction";
-                        case FAILED -> "idle in transaction (aborted)";
-                    });
-            return row;
-        }
-
-        row.put("state", "active");
-        row.put("xact_start", run.getTransactionStartMicros());
-        row.put("query_start", run.getStatementStartMicros());
-        row.put("query", run.getDisplayText());
-        row.put("changed_rows", run.getChangedRowCount());
-        return row;
     }
 
     private static Map<String, Object> describeNode(NodeRecord node) {

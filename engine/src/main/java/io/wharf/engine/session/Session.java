@@ -162,6 +162,9 @@ public final class Session implements SqlSession {
     private StatementResult executeUtility(UtilityHandle utility, boolean endsTransaction) {
         long startMicros = TransactionManager.readClockMicros();
         SqlState errorState = SqlState.CANNOT_CONNECT_NOW;
+        // The normalized text has no password.
+        state.activeStatement.setUtility(
+                new ClusterActivity.Statement(utility.statement().getNormalizedText(), startMicros, null, 0));
         try {
             StatementResult result = runPhase(() -> utilities.executeUtility(utility.command(), endsTransaction));
             errorState = null;
@@ -170,6 +173,7 @@ public final class Session implements SqlSession {
             errorState = error.getSqlState();
             throw error;
         } finally {
+            state.activeStatement.setUtility(null);
             recordWithoutRun(
                     utility.statement(),
                     DEFINITION_KEYWORD

@@ -61,17 +61,17 @@ public final class SessionRegistry {
     public List<RunningStatement> listRunningStatements() {
         List<RunningStatement> statements = new ArrayList<>();
         for (SessionState session : getSessions()) {
-            StatementRun run = session.activeStatement.findRun();
-            if (run != null) {
-                long elapsedMicros = TransactionManager.readClockMicros() - run.getStatementStartMicros();
+            ClusterActivity.Statement statement = session.activeStatement.describeStatement();
+            if (statement != null) {
+                long elapsedMicros = TransactionManager.readClockMicros() - statement.startMicros();
                 statements.add(new RunningStatement(
                         session.processId,
                         session.getDatabaseName(),
                         session.userName,
                         session.loginAccess.getRoleId(),
                         elapsedMicros,
-                        run.getChangedRowCount(),
-                        run.getDisplayText()));
+                        statement.changedRowCount(),
+                        statement.text()));
             }
         }
         return statements;

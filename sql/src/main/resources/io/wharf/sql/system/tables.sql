@@ -100,7 +100,8 @@ CREATE TABLE wharf_all_privileges (
 CREATE TABLE wharf_column_grants (object_oid oid, column_number int, column_name name, grantee name, privilege_type text);
 CREATE TABLE pg_stat_activity (
     datname name, pid int, usename name, application_name text, backend_start timestamptz, xact_start timestamptz,
-    query_start timestamptz, state text, query text, backend_type text DEFAULT 'client backend', changed_rows bigint);
+    query_start timestamptz, state text, query text, backend_type text DEFAULT 'client backend', changed_rows bigint,
+    wait_event_type text, wait_event text, node_id text, group_name text);
 CREATE TABLE wharf_nodes (node_id text, group_name text, host text, sql_port int, state text, incarnation bigint);
 CREATE TABLE wharf_databases (database_name name, preferred_group text, owner_group text, owner_node text, epoch bigint);
 CREATE TABLE wharf_statement_history (
