@@ -94,6 +94,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 
 ## SQL
 
+- [Reads across databases](cross-database-reads.md)
 - [The SQL front end](sql-front-end.md)
 - [Evaluation order and security barriers](evaluation-order.md)
 - [Numerics](numerics.md)
@@ -113,6 +114,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 
 ## Sessions and tools
 
+- [CPU time of statements, and sessions of all nodes](cpu-attribution.md)
 - [Connection model](connection-model.md)
 - [Admission by queue delay](admission.md)
 - [Isolation under floods](isolation.md)

@@ -1,6 +1,5 @@
 package io.wharf.engine;
 
-import io.wharf.engine.session.ClusterActivity;
 import com.google.common.base.Ascii;
 import com.google.common.reflect.Reflection;
 import io.wharf.catalog.Catalog;
@@ -27,6 +26,7 @@ import io.wharf.engine.history.HistoryEntry;
 import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.LockService;
 import io.wharf.engine.session.AdministrativeSessions;
+import io.wharf.engine.session.ClusterActivity;
 import io.wharf.engine.session.FencingExecutor;
 import io.wharf.engine.session.NodeServices;
 import io.wharf.engine.session.RecurringQueries;

@@ -209,6 +209,35 @@ class CrossDatabaseTest extends CrossDatabaseTestBase {
     }
 
     @Test
+    void readsInBatchesAndHeldCursors() {
+        PreparedStatement insert = remote.prepare(
+                "INSERT INTO accounts VALUES ($1, (SELECT amount FROM sales.public.orders WHERE id = $1))");
+        assertThat(remote.session.canBatch(insert, insert))
+                .as("a batch would release the snapshots of its executions")
+                .isFalse();
+        var _ = remote.executeBatch(insert, List.of(List.of(10L), List.of(11L)));
+        assertThat(readAccounts()).contains("10|5", "11|6");
+
+        remote.execute("PREPARE find(bigint) AS SELECT amount FROM sales.public.orders WHERE id = $1");
+        remote.execute("DECLARE held CURSOR WITH HOLD FOR SELECT amount FROM sales.public.orders ORDER BY id");
+        sales.execute("UPDATE orders SET amount = 0");
+        assertThat(remote.query("FETCH ALL held")).containsExactly("5", "6", "7", "8");
+        assertThat(remote.query("EXECUTE find(10)")).containsExactly("0");
+    }
+
+    @Test
+    void givesUpCatchUpAfterManySnapshots() {
+        remote.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
+        remote.execute("UPDATE accounts a SET balance = amount FROM sales.public.orders o WHERE o.id = a.id + 9");
+        for (int index = 1; index <= 70; index++) {
+            sales.execute("UPDATE orders SET amount = amount + 1 WHERE id = 10");
+            assertThat(remote.queryValue(SUM_SQL)).isEqualTo(String.valueOf(26 + index));
+        }
+        local.execute("UPDATE accounts SET balance = 0 WHERE id = 1");
+        assertThat(remote.expectError("COMMIT", "40001").getHint()).contains("snapshots of other databases");
+    }
+
+    @Test
     void refusesSerializableWriteWithRead() {
         String insertSql = "INSERT INTO accounts VALUES (3, 0)";
         for (String sql : List.of(

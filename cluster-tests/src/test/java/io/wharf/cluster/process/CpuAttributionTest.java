@@ -26,10 +26,10 @@ class CpuAttributionTest {
             cluster.executeSql(NODE, "CREATE TABLE numbers AS SELECT n::float8 FROM generate_series(1, 500000) n");
             TestCluster.executeSql(sleeper, "SELECT pg_sleep(0)");
             long startGroupMillis = readGroupMillis(cluster);
-            Future<?> join = threads.submit(() -> assertThatThrownBy(() -> cluster.executeSql(NODE, """
+            Future<?> join = threads.submit(() ->
+                    assertThatThrownBy(() -> cluster.executeSql(NODE, """
                             SET statement_timeout = '4s';
-                            SELECT count(*) FROM numbers a, numbers b WHERE a.n * b.n = a.n + b.n + 0.5"""))
-                    .hasMessageContaining("statement timeout"));
+                            SELECT count(*) FROM numbers a, numbers b WHERE a.n * b.n = a.n + b.n + 0.5""")).hasMessageContaining("statement timeout"));
             while (!join.isDone()) {
                 TestCluster.executeSql(sleeper, "SELECT pg_sleep(0.5)");
             }
@@ -43,7 +43,8 @@ class CpuAttributionTest {
 
     private static long readStatementMillis(TestCluster cluster, String queryPattern) throws SQLException {
         return cluster.queryLong(
-                NODE, "SELECT sum(cpu_ms)::bigint FROM wharf_query_history WHERE query LIKE '%s'".formatted(queryPattern));
+                NODE,
+                "SELECT sum(cpu_ms)::bigint FROM wharf_query_history WHERE query LIKE '%s'".formatted(queryPattern));
     }
 
     private static long readGroupMillis(TestCluster cluster) throws SQLException {

@@ -1,14 +1,14 @@
 package io.wharf.common.admission;
 
-import java.util.Objects;
-import io.wharf.common.cpu.CpuAccount;
 import io.wharf.common.WharfException;
+import io.wharf.common.cpu.CpuAccount;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.Constructor;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;

@@ -36,7 +36,9 @@ public final class ProcessCpu {
 
     /** Returns the CPU time of this process and all its present and past children, such as query workers. */
     public static long readNodeNanos() {
-        return Stream.concat(Stream.of(ProcessHandle.current()), ProcessHandle.current().children())
+        return Stream.concat(
+                        Stream.of(ProcessHandle.current()),
+                        ProcessHandle.current().children())
                 .mapToLong(process -> readNanos(process.pid()))
                 .sum();
     }

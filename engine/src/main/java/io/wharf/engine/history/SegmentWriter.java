@@ -67,9 +67,7 @@ final class SegmentWriter {
                 .map(key -> new HistoryEntry(key, Objects.requireNonNull(pendingEntries.remove(key))))
                 .toList();
         entries.forEach(entry -> segmentEntries.merge(
-                entry.key(),
-                entry.usage().shiftTimes(-clockErrorMicros),
-                HistoryEntry.Usage::addUsage));
+                entry.key(), entry.usage().shiftTimes(-clockErrorMicros), HistoryEntry.Usage::addUsage));
         isStored = false;
         storeSegment();
     }

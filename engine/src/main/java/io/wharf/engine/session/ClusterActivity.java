@@ -1,12 +1,13 @@
 package io.wharf.engine.session;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.commit.node.Peers;
-import io.wharf.catalog.NodeRecord;
+import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
@@ -15,7 +16,6 @@ import io.wharf.engine.settings.Settings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import io.wharf.common.Cancellation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,7 +32,8 @@ public final class ClusterActivity {
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     /** The statement that a session is executing. A utility statement has no {@code transactionStartMicros}. */
-    record Statement(String text, long startMicros, @Nullable Long transactionStartMicros, long changedRowCount) {}
+    record Statement(
+            String text, long startMicros, @Nullable Long transactionStartMicros, long changedRowCount) {}
 
     /** One session. Its JSON form is sent between nodes. */
     record Activity(
@@ -54,12 +55,14 @@ public final class ClusterActivity {
         commits.getServer()
                 .registerHandler(
                         PeerMethod.LIST_SESSIONS.getId(),
-                        (_, _) -> CompletableFuture.supplyAsync(
-                                () -> ByteString.copyFromUtf8(JSON.valueToTree(listActivities(sessions)).toString())));
+                        (_, _) -> CompletableFuture.supplyAsync(() -> ByteString.copyFromUtf8(
+                                JSON.valueToTree(listActivities(sessions)).toString())));
     }
 
     private static List<Activity> listActivities(SessionRegistry sessions) {
-        return sessions.getSessions().stream().map(ClusterActivity::describeSession).toList();
+        return sessions.getSessions().stream()
+                .map(ClusterActivity::describeSession)
+                .toList();
     }
 
     private static Activity describeSession(SessionState session) {
@@ -115,11 +118,13 @@ public final class ClusterActivity {
             Map<NodeRecord, CompletableFuture<ByteString>> responses = new LinkedHashMap<>();
             for (NodeRecord node : commits.getTopology().nodes().values()) {
                 if (node.isUp() && !node.getNodeId().equals(services.nodeId())) {
-                    responses.put(node, peers.callPeer(node, PeerMethod.LIST_SESSIONS, ByteString.EMPTY, RESPONSE_TIMEOUT));
+                    responses.put(
+                            node, peers.callPeer(node, PeerMethod.LIST_SESSIONS, ByteString.EMPTY, RESPONSE_TIMEOUT));
                 }
             }
             responses.forEach((node, response) -> activitiesByNode.put(
-                    node, response.handle((_, failure) -> failure == null).join() ? parseActivities(response.join()) : null));
+                    node,
+                    response.handle((_, failure) -> failure == null).join() ? parseActivities(response.join()) : null));
         }
         return activitiesByNode;
     }

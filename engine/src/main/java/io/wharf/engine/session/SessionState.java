@@ -1,7 +1,5 @@
 package io.wharf.engine.session;
 
-import java.util.concurrent.TimeUnit;
-import io.wharf.common.admission.SessionThread;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
 import io.wharf.catalog.DatabaseSetting;
@@ -10,6 +8,7 @@ import io.wharf.commit.CommitService;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.admission.SessionThread;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.SessionAccess;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;

@@ -1,10 +1,10 @@
 package io.wharf.executor.general;
 
-import io.wharf.common.cpu.CpuAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.cpu.CpuAccount;
 import io.wharf.data.vector.RowStream;
 import java.time.Duration;
 import java.util.Optional;
@@ -43,7 +43,8 @@ final class LaneRace {
         Cancellation heavy = deriveCancellation(statement);
         CompletableFuture<RowStream> winner = new CompletableFuture<>();
         CompletableFuture<Boolean> heavyWins = CompletableFuture.supplyAsync(
-                () -> offerResult(winner, startHeavy.apply(heavy), light), CpuAccount.wrapExecutor(Thread::startVirtualThread));
+                () -> offerResult(winner, startHeavy.apply(heavy), light),
+                CpuAccount.wrapExecutor(Thread::startVirtualThread));
         try {
             Optional.ofNullable(startLight.apply(light)).ifPresent(rows -> offerResult(winner, rows, heavy));
         } catch (RuntimeException | Error failure) {

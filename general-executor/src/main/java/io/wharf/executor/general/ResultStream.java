@@ -86,7 +86,9 @@ final class ResultStream implements RowStream {
                 lane.releaseConnection(this, acquired);
             });
             releaseActions.push(cancellation.addListener(this::interruptIfDue)::close);
-            source = request -> resources.onlySleeps() ? acquired.requestRows(request, resources) : acquired.requestChargedRows(request, resources);
+            source = request -> resources.onlySleeps()
+                    ? acquired.requestRows(request, resources)
+                    : acquired.requestChargedRows(request, resources);
             return new WorkerMessage.StartQuery(query, orderPreserved);
         };
         lane.runWithRerun(cancellation, () -> fillBuffer(false, prepareRequest));

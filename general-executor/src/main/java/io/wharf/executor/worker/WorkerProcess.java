@@ -1,13 +1,13 @@
 package io.wharf.executor.worker;
 
-import io.wharf.common.cpu.ProcessCpu;
-import io.wharf.common.cpu.SharedCpu;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.cpu.ProcessCpu;
+import io.wharf.common.cpu.SharedCpu;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.NotSerializableException;

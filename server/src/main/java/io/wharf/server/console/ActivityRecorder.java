@@ -1,10 +1,10 @@
 package io.wharf.server.console;
 
-import io.wharf.common.cpu.ProcessCpu;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import io.wharf.commit.CommitService;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.cpu.ProcessCpu;
 import io.wharf.engine.Engine;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.pgwire.ProtocolServer;
@@ -67,7 +67,7 @@ public final class ActivityRecorder implements AutoCloseable {
     private synchronized NodeReport createReport(int httpPort, NodeReport.@Nullable Health health) {
         return new NodeReport(
                 server.getSessionCount(),
-TimeUnit.NANOSECONDS.toMillis(ProcessCpu.readNodeNanos()),
+                TimeUnit.NANOSECONDS.toMillis(ProcessCpu.readNodeNanos()),
                 StatementCounts.readProcessTotals(),
                 List.copyOf(windows).reversed(),
                 selectLongestStatements(engine.listRunningStatements()),

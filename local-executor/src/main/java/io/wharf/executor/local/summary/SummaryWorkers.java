@@ -1,7 +1,7 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.common.cpu.CpuAccount;
 import com.google.common.base.Throwables;
+import io.wharf.common.cpu.CpuAccount;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
