@@ -43,8 +43,9 @@ class StalledDownloadTest extends EngineTestBase {
     void createFiles() {
         for (int firstId = 1; firstId < 60_000; firstId += 20_000) {
             local.execute("CREATE TABLE IF NOT EXISTS events (id bigint PRIMARY KEY, code text, amount int)");
-            local.execute("INSERT INTO events SELECT id, md5(id::text), 1 FROM generate_series(%d, %d) id"
-                    .formatted(firstId, firstId + 19_999));
+            // Consecutive ascending keys would be found without a read.
+            local.execute("INSERT INTO events SELECT id, md5(id::text), 1 FROM generate_series(%d, %d, -1) id"
+                    .formatted(firstId + 19_999, firstId));
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
 import com.google.common.io.MoreFiles;
+import io.wharf.common.ClusterFormat;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
@@ -35,13 +36,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Changes the files of the object cache after their first use. */
 class DamagedCacheTest {
     private final List<List<Object>> expectedRows = new ArrayList<>();
+
+    /** In this format a file has no slots, so that a scan fetches all of it, and its key index is an object. */
+    private final ClusterFormat format = new ClusterFormat(6);
+
     private TestDatabase database;
     private Path objectDirectory;
 
     @BeforeEach
     void createTable(@TempDir Path directory) {
         database = new TestDatabase(
-                new InMemoryObjectStore(), new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 40, 3, 1_000_000));
+                new InMemoryObjectStore(),
+                new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 40, 3, 1_000_000),
+                format);
         objectDirectory = TableStorage.getObjectDirectory(directory);
         database.createTable(TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT)));
     }
@@ -95,6 +102,21 @@ class DamagedCacheTest {
         long[] expectedAddresses = database.head.getTable(TABLE_ID).findKeys(keys);
         damageFile(getCachedPath(file.getDescriptor().getKeyIndex().getObject()));
         // The file of a mapped index is checked at most every 100 ms.
+        Thread.sleep(150);
+        assertThat(database.head.getTable(TABLE_ID).findKeys(keys)).isEqualTo(expectedAddresses);
+    }
+
+    @Test
+    void computedKeyIndexIsComputedAgain() throws IOException, InterruptedException {
+        format.raiseVersion(ClusterFormat.LATEST_VERSION);
+        StoredFile file = loadFile(100_000);
+        var _ = file.loadKeyIndex();
+        RowBatch keys = RowBatch.of(List.of(SqlType.BIGINT), expectedRows);
+        long[] expectedAddresses = database.head.getTable(TABLE_ID).findKeys(keys);
+        assertThat(MoreFiles.listFiles(objectDirectory)).hasSize(2);
+        for (Path path : MoreFiles.listFiles(objectDirectory)) {
+            damageFile(path);
+        }
         Thread.sleep(150);
         assertThat(database.head.getTable(TABLE_ID).findKeys(keys)).isEqualTo(expectedAddresses);
     }

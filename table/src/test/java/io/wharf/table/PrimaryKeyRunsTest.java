@@ -8,8 +8,8 @@ import io.wharf.data.SqlType;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.PrimaryKeyRuns;
-import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.Checkpoint;
+import io.wharf.table.state.StoredFile;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -79,11 +79,6 @@ class PrimaryKeyRunsTest {
         database.commitRows(Arrays.stream(keys, 20, 40));
         Map<Object, Long> expectedAddresses = new HashMap<>();
         database.scanTable(database.head).forEach((address, row) -> expectedAddresses.put(row.getFirst(), address));
-        database.head.listObjects().stream()
-                .map(ObjectReference::getKey)
-                .filter(key -> key.endsWith(".keys"))
-                .forEach(database.store::deleteObject);
-
         try (TestDatabase reader = new TestDatabase(database.store, createOptions(readerDirectory))) {
             reader.head = Checkpoint.readState(
                     reader.storage,
@@ -97,6 +92,11 @@ class PrimaryKeyRunsTest {
                     .isEqualTo(Arrays.stream(keys)
                             .map(key -> expectedAddresses.getOrDefault(key, TableSnapshot.ABSENT))
                             .toArray());
+            assertThat(reader.head.getTable(TABLE_ID).getSegments())
+                    .noneMatch(
+                            segment -> segment.data() instanceof StoredFile file && file.findMappedKeyIndex() != null);
+            assertThat(PrimaryKeyRuns.findSearchedIndex(reader.head.getTableState(TABLE_ID)))
+                    .isNotNull();
             for (int newKeyCount : List.of(1, 100)) {
                 TestDatabase.assertFails(
                         SqlState.UNIQUE_VIOLATION,

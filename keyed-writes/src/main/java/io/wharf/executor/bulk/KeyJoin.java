@@ -14,10 +14,10 @@ import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.SegmentData;
 import io.wharf.table.index.BulkKeyLookup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -41,7 +41,6 @@ final class KeyJoin implements TaskStream.TaskSource {
     private final TableDefinition table;
     private final DatabaseSnapshot snapshot;
     private final RowStream source;
-    private final TargetOrder order;
     private final MergeOperator merge;
     private final SegmentColumns targetColumns;
     private final ExecutionContext context;
@@ -61,7 +60,6 @@ final class KeyJoin implements TaskStream.TaskSource {
         this.table = merge.getTarget().table();
         this.snapshot = context.snapshot();
         this.source = source;
-        this.order = new TargetOrder(List.copyOf(snapshot.getTable(table.id()).getSegments()));
         this.merge = merge;
         this.targetColumns = new SegmentColumns(merge.getTarget(), files);
         this.context = context;
@@ -78,9 +76,10 @@ final class KeyJoin implements TaskStream.TaskSource {
             BatchList keys = new BatchList(window.getBatches().stream()
                     .map(batch -> batch.selectColumns(keyIndexes))
                     .toList());
-            for (Supplier<TargetOrder.Slice> slice : order.sliceRows(
-                    BulkKeyLookup.findKeys(snapshot, table.id(), keys),
-                    segment -> targetColumns.computeMaxRowCount(segment, merge.getTargetColumns()))) {
+            TargetOrder order =
+                    new TargetOrder(snapshot.getTable(table.id()), BulkKeyLookup.findKeys(snapshot, table.id(), keys));
+            for (Supplier<TargetOrder.Slice> slice :
+                    order.sliceRows(segment -> targetColumns.computeMaxRowCount(segment, merge.getTargetColumns()))) {
                 tasks.add(() -> joinSlice(window, slice.get()));
             }
         }
@@ -97,28 +96,27 @@ final class KeyJoin implements TaskStream.TaskSource {
     }
 
     private Iterator<List<RowBatch>> joinSlice(BatchList window, TargetOrder.Slice slice) {
-        SegmentData segment = slice.segment();
-        if (segment == null) {
+        if (slice.addresses().length == 0) {
             return Iterators.singletonIterator(merge.computeUnmatchedChanges(
                     slice.rowNumbers().length, window.selectRows(slice.rowNumbers()), context));
         }
         List<Symbol> symbols = merge.getTargetColumns();
-        return Iterators.transform(targetColumns.readSlices(segment, symbols, slice.positions()), target -> {
-            ColumnVector addresses = createAddresses(segment.getFirstRowId(), target.selectEntries(slice.positions()));
-            return merge.computeMatchedChanges(
-                    target.rows().rowCount(),
-                    window.selectRows(target.selectEntries(slice.rowNumbers())),
-                    symbol -> symbols.contains(symbol) ? target.rows().getColumn(symbols.indexOf(symbol)) : addresses,
-                    context);
-        });
-    }
-
-    private static ColumnVector createAddresses(long firstAddress, int[] positions) {
-        long[] addresses = new long[positions.length];
-        for (int index = 0; index < addresses.length; index++) {
-            addresses[index] = firstAddress + positions[index];
-        }
-        return new LongVector(SqlType.BIGINT, addresses.length, null, addresses);
+        return Iterators.transform(
+                targetColumns.readSlices(snapshot.getTable(table.id()), symbols, slice.addresses()), target -> {
+                    int rowCount = target.rows().rowCount();
+                    ColumnVector addresses = new LongVector(
+                            SqlType.BIGINT,
+                            rowCount,
+                            null,
+                            Arrays.copyOfRange(slice.addresses(), target.startIndex(), target.startIndex() + rowCount));
+                    return merge.computeMatchedChanges(
+                            rowCount,
+                            window.selectRows(target.selectEntries(slice.rowNumbers())),
+                            symbol -> symbols.contains(symbol)
+                                    ? target.rows().getColumn(symbols.indexOf(symbol))
+                                    : addresses,
+                            context);
+                });
     }
 
     private BatchList readWindow() {

@@ -19,9 +19,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.Segment;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -177,12 +175,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
         long rowCount = 0;
         for (Plan node : nodes) {
             if (node instanceof Plan.TableScan scan) {
-                for (Iterator<Segment> segments = snapshot.getTable(scan.table().id())
-                                .getSegments()
-                                .iterator();
-                        segments.hasNext() && rowCount < settings.minRowCount; ) {
-                    rowCount += segments.next().data().getRowCount();
-                }
+                rowCount += snapshot.getTable(scan.table().id()).getRowCount();
             }
         }
         return rowCount >= settings.minRowCount

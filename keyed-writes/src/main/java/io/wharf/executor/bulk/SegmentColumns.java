@@ -12,11 +12,13 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.RowReader;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
+import io.wharf.table.TableSnapshot;
 import io.wharf.table.partial.RowSizes;
 import io.wharf.table.partial.SliceSizer;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Reads the outputs of a table scan at chosen positions of a segment. */
 record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
@@ -28,14 +30,17 @@ record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
         }
     }
 
+    private static final int MAX_CHECKED_SEGMENT_COUNT = 1024;
     private static final int MAX_READ_BYTES = 4 << 20;
 
     /** Bounds the fixed-length values of a read of very many columns. */
     private static final long MAX_WIDE_READ_BYTES = MemoryPool.HEAP.getHeapBytes() / 64;
 
-    /** Returns whether reading a few rows of any of {@code segments} is cheap. */
+    /** Returns whether reading a few rows of {@code segments} is cheap. Of very many, it checks a sample. */
     static boolean allowRandomAccess(List<Segment> segments) {
-        return segments.stream().allMatch(segment -> !(segment.data() instanceof DataFile file) || file.isPaged());
+        int interval = Math.max(1, Math.ceilDiv(segments.size(), MAX_CHECKED_SEGMENT_COUNT));
+        return IntStream.iterate(0, index -> index < segments.size(), index -> index + interval)
+                .allMatch(index -> !(segments.get(index).data() instanceof DataFile file) || file.isPaged());
     }
 
     /** Returns how many rows of {@code segment} one call of {@link #readSlices} should read at most. */
@@ -72,6 +77,18 @@ record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
                 positions.length,
                 (start, end) ->
                         new RowSlice(start, readRows(segment, columns, Arrays.copyOfRange(positions, start, end))));
+    }
+
+    /** Like the other overload, for the ascending {@code addresses} in any segments of {@code table}. */
+    Iterator<RowSlice> readSlices(TableSnapshot table, List<Symbol> symbols, long[] addresses) {
+        List<ColumnDefinition> columns = listColumns(symbols);
+        return SliceSizer.iterateSlices(
+                addresses.length,
+                addresses.length,
+                (start, end) -> new RowSlice(
+                        start,
+                        RowReader.readAddresses(
+                                table, columns, Arrays.copyOfRange(addresses, start, end), this::readRows)));
     }
 
     private RowBatch readRows(SegmentData segment, List<ColumnDefinition> columns, int[] positions) {

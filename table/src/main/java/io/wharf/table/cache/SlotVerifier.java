@@ -7,12 +7,17 @@ import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
+import io.wharf.table.ColumnLists;
 import io.wharf.table.DataFileCache;
+import io.wharf.table.key.KeyBatch;
+import io.wharf.table.proto.KeySlots;
 import io.wharf.table.proto.RowSlots;
+import io.wharf.table.slot.KeySlotDecoder;
 import io.wharf.table.slot.RowSlotDecoder;
 import io.wharf.table.slot.SlotBatch;
 import io.wharf.table.state.FileStatisticsEncoding;
 import io.wharf.table.state.StoredFile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +31,37 @@ public final class SlotVerifier {
 
     /** Describes the first difference. Throws XX001 if a slot has a wrong checksum. */
     public static Optional<String> findDifference(StoredFile file) {
+        return findDifferentValue(file).or(() -> file.hasKeySlots() ? findMissingKey(file) : Optional.empty());
+    }
+
+    private static Optional<String> findMissingKey(StoredFile file) {
+        RowBatch keyColumns = RowBatch.concatenate(
+                ColumnLists.listColumnTypes(file.getKeyColumns()),
+                file.readColumns(file.getKeyColumns()).readAllBatches());
+        KeyBatch keys = KeyBatch.encodeKeys(keyColumns);
+        KeySlots slots = file.getDescriptor().getKeySlots();
+        SlotBatch batch = file.getStorage().getFileCache().createSlotBatch();
+        List<KeySlotDecoder> decoders = IntStream.range(0, slots.getSlots().getSlotCount())
+                .mapToObj(index -> batch.addSlot(file.getDescriptor().getObject(), slots.getSlots(), index))
+                .toList()
+                .stream()
+                .map(content -> new KeySlotDecoder(content.get(), keys.hasHashedCodes()))
+                .toList();
+        for (int position = 0; position < keys.size(); position++) {
+            long code = keys.getCodes()[position];
+            IntArrayList found = new IntArrayList();
+            if (!decoders.isEmpty()) {
+                decoders.get(KeySlotDecoder.computeSlotIndex(slots, decoders.size(), code))
+                        .findPositions(code, found::add);
+            }
+            if (decoders.isEmpty() ? code - slots.getLowerHigh() != position : !found.contains(position)) {
+                return Optional.of("has key slots that lack the key at position " + position);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> findDifferentValue(StoredFile file) {
         RowSlots slots = file.getDescriptor().getRowSlots();
         List<ColumnDefinition> columns =
                 FileStatisticsEncoding.decodeStatistics(file.getDescriptor().getStatistics()).entrySet().stream()

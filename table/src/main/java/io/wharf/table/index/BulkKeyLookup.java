@@ -11,6 +11,7 @@ import io.wharf.table.key.DuplicateKeySearch;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexEncoder;
+import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableSegment;
@@ -21,10 +22,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Looks up many keys at once by merging them with the key indexes, so that the time does not grow with the files that overlap. */
+/** Looks up many keys at once. Unless they are sparse, it merges them with the key indexes, so that the time does not grow with the files that overlap. */
 public final class BulkKeyLookup {
     /** Fewer keys are probed one by one, which reads less of each index and sorts no tail chunk. */
     private static final int MIN_MERGED_KEY_COUNT = 4096;
+
+    private static final int KEYS_PER_TASK = 8192;
 
     private BulkKeyLookup() {}
 
@@ -34,10 +37,13 @@ public final class BulkKeyLookup {
         TableState table = state.getTableState(tableId);
         List<RowBatch> keys = keyList.getBatches();
         int keyCount = keyList.getRowCount();
-        if (keyCount < MIN_MERGED_KEY_COUNT || PrimaryKeyRuns.findIndexForBulkSearch(table, keyCount) != null) {
-            return table.findKeys(RowBatch.concatenate(ColumnLists.listColumnTypes(table.getKeyColumns()), keys));
-        }
         TableStorage storage = state.getStorage();
+        if (keyCount < MIN_MERGED_KEY_COUNT
+                || (PrimaryKeyRuns.isSparseSearch(table, keyCount)
+                        && !PrimaryKeyRuns.doKeyIndexesFit(storage, table))) {
+            return findSparseKeys(
+                    storage, table, RowBatch.concatenate(ColumnLists.listColumnTypes(table.getKeyColumns()), keys));
+        }
         List<UncheckedKeys> batches = storage.getComputeWorkers()
                 .mapInParallel(
                         IntStream.range(0, keys.size()).boxed().toList(),
@@ -52,6 +58,30 @@ public final class BulkKeyLookup {
                 .mapInParallel(
                         IntStream.range(0, search.getPartitionCount()).boxed().toList(),
                         partition -> findInPartition(search, partition, addresses));
+        return addresses;
+    }
+
+    /** Divides the keys by range, so that each task visits other files and other leaves of the runs. */
+    private static long[] findSparseKeys(TableStorage storage, TableState table, RowBatch keys) {
+        if (keys.rowCount() <= KEYS_PER_TASK) {
+            return table.findKeys(keys);
+        }
+        KeyLookup sorted = new KeyLookup(KeyBatch.encodeKeys(keys));
+        long[] addresses = sorted.getAddresses();
+        var _ = storage.getComputeWorkers()
+                .mapInParallel(
+                        IntStream.range(0, Math.ceilDiv(sorted.getRankCount(), KEYS_PER_TASK))
+                                .boxed()
+                                .toList(),
+                        task -> {
+                            int[] keyIndexes = sorted.listKeyIndexes(
+                                    task * KEYS_PER_TASK, Math.min(sorted.getRankCount(), (task + 1) * KEYS_PER_TASK));
+                            long[] found = table.findKeys(keys.gather(keyIndexes, keyIndexes.length));
+                            for (int index = 0; index < found.length; index++) {
+                                addresses[keyIndexes[index]] = found[index];
+                            }
+                            return found;
+                        });
         return addresses;
     }
 

@@ -10,6 +10,7 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;
 import io.wharf.table.write.SegmentRewriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,7 +39,7 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
     private boolean isMaintained(StoredIndex index) {
         return (!index.layout().isPrimaryKey()
                         || !index.isEmpty()
-                        || PrimaryKeyRuns.areWorthBuilding(state.getStorage(), getTable()))
+                        || PrimaryKeyRuns.areWorthBuilding(state.getStorage(), getTable(), index))
                 && index.layout().isStorable();
     }
 
@@ -52,7 +53,7 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
         } else if (index.isOutdated()) {
             return Optional.of(() -> createCommit(createClearingEdit(index)));
         }
-        List<TableSegment> files = index.listUncoveredFiles(getTable().getTree());
+        List<TableSegment> files = listFilesToCover(getTable(), index);
         Optional<RunMerge> merge = files.isEmpty() || index.runs().size() >= MergePolicy.MAX_INPUT_COUNT
                 ? MergePolicy.chooseMerge(index, getTable().getRowCount())
                 : Optional.empty();
@@ -73,16 +74,30 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
                         .addAllSources(Lists.transform(sources, SegmentRewriter::describeInput))));
     }
 
+    /** Returns, in order, the files that the next steps of a build cover. */
+    static List<TableSegment> listFilesToCover(TableState table, StoredIndex index) {
+        return index.layout().isPrimaryKey()
+                ? OverlappingFiles.listFilesToCover(table, index)
+                : index.listUncoveredFiles(table.getTree());
+    }
+
     /** Returns the builds for those of {@code segments} that are in memory, so that a flush commits files that are covered. */
     public List<IndexBuild> prepareFlush(List<Segment> segments) {
         List<TableSegment> chunks = segments.stream()
                 .filter(segment -> segment.data() instanceof MemoryRows)
                 .map(segment -> getTable().getSegmentOfAddress(segment.data().getFirstRowId()))
                 .toList();
-        return getTable().getIndexes().indexes().stream()
-                .filter(index -> !chunks.isEmpty() && isMaintained(index))
-                .map(index -> new IndexBuild(state.getUploadScope(), getTable(), index.layout(), chunks))
-                .toList();
+        List<IndexBuild> builds = new ArrayList<>();
+        for (StoredIndex index : getTable().getIndexes().indexes()) {
+            List<TableSegment> sources = chunks.stream()
+                    .filter(chunk -> !index.layout().isPrimaryKey()
+                            || (!index.isEmpty() && OverlappingFiles.shouldCoverChunk(getTable(), chunk)))
+                    .toList();
+            if (!sources.isEmpty() && isMaintained(index)) {
+                builds.add(new IndexBuild(state.getUploadScope(), getTable(), index.layout(), sources));
+            }
+        }
+        return builds;
     }
 
     /**
@@ -99,7 +114,9 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
                 state.getUploadScope(),
                 getTable(),
                 empty.layout(),
-                empty.listUncoveredFiles(getTable().getTree()));
+                empty.listUncoveredFiles(getTable().getTree()).stream()
+                        .filter(file -> !index.layout().isPrimaryKey() || index.coversSegment(file))
+                        .toList());
         List<RunGroup> groups = build.writeRunGroups();
         StoredIndex rebuilt = empty.addContent(build.createEdit(groups).getAdditions(), 0);
         return newest -> createCommit(RunGroup.encodeCurrentRuns(

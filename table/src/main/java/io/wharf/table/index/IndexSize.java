@@ -53,7 +53,7 @@ public record IndexSize(
 
     private static IndexSize measureIndex(TableState table, IndexLayout layout) {
         StoredIndex index = Objects.requireNonNull(table.getIndexes().findIndex(layout.getId()));
-        int uncoveredFileCount = index.listUncoveredFiles(table.getTree()).size();
+        int uncoveredFileCount = IndexMaintenance.listFilesToCover(table, index).size();
         return new IndexSize(
                 layout.getDefinition().name(),
                 index.runs().size(),

@@ -13,7 +13,9 @@ import io.wharf.table.state.TableSegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a node keeps in its heap to search for unique keys: the Bloom filters of parts, and the keys of segments without runs. Thread-safe. */
@@ -23,9 +25,16 @@ public final class KeyCache {
 
     private static final int MAX_UNCACHED_ROW_COUNT = 32;
 
-    // A filter is loaded once the leaves that it could have saved reach this fraction of its size.
-    private static final double LOAD_THRESHOLD = 0.125;
-    private static final double FULL_CACHE_LOAD_THRESHOLD = 2;
+    // A filter is loaded once the reads that it could have saved reach this multiple of its size.
+    private static final double LOAD_THRESHOLD = 0.5;
+    private static final double FULL_CACHE_LOAD_THRESHOLD = 4;
+
+    /** The bytes whose download takes as long as a round trip. */
+    private static final int ROUND_TRIP_BYTES = 256 << 10;
+
+    private static final int MAX_BACKGROUND_LOAD_COUNT = 4;
+
+    private final Set<RunPart> loadingParts = ConcurrentHashMap.newKeySet();
 
     private final Cache<String, PartFilter> filters = MemoryPool.HEAP.registerCache(
             MemoryUse.INDEX_FILTERS,
@@ -51,20 +60,32 @@ public final class KeyCache {
         return filters.getIfPresent(part.getDescriptor().getObject().getKey());
     }
 
-    /** Returns the filter if loading it is cheaper than a search for {@code keyCount} more keys without it. */
+    /**
+     * Returns the filter if loading it is cheaper than this search for {@code keyCount} keys without it. Otherwise it loads in the
+     * background once such searches have cost enough, so that no search waits for it.
+     */
     @Nullable
     PartFilter tryLoadFilter(TableStorage storage, RunPart part, int keyCount) {
         int sizeBytes = part.getDescriptor().getFilterBytes();
+        Supplier<PartFilter> load = () -> {
+            PartFilter filter = part.readFilter(storage);
+            filters.put(part.getDescriptor().getObject().getKey(), filter);
+            return filter;
+        };
+        if (part.estimateProbeBytes(keyCount) >= (long) sizeBytes + ROUND_TRIP_BYTES) {
+            return load.get();
+        }
         var eviction = filters.policy().eviction().orElseThrow();
         boolean fits = eviction.weightedSize().orElse(0) + sizeBytes <= eviction.getMaximum();
-        if (sizeBytes == 0
-                || !part.countUnfilteredReads(
-                        keyCount, (long) (sizeBytes * (fits ? LOAD_THRESHOLD : FULL_CACHE_LOAD_THRESHOLD)))) {
-            return null;
+        if (loadingParts.size() < MAX_BACKGROUND_LOAD_COUNT
+                && part.countUnfilteredReads(
+                        keyCount,
+                        ROUND_TRIP_BYTES + (long) (sizeBytes * (fits ? LOAD_THRESHOLD : FULL_CACHE_LOAD_THRESHOLD)))
+                && loadingParts.add(part)) {
+            // After a failure, searches continue without the filter.
+            var _ = storage.getIndexReaders().submitTask(load).whenComplete((_, _) -> loadingParts.remove(part));
         }
-        PartFilter filter = part.readFilter(storage);
-        filters.put(part.getDescriptor().getObject().getKey(), filter);
-        return filter;
+        return null;
     }
 
     /** Searches {@code segment} through a hash table of its keys, which it builds if necessary. */

@@ -1,24 +1,19 @@
 package io.wharf.table.index;
 
-import com.google.common.math.LongMath;
-import io.wharf.data.VectorKind;
-import io.wharf.data.vector.RowBatch;
+import io.wharf.data.ColumnDefinition;
 import io.wharf.table.Segment;
-import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.key.KeyBatch;
-import io.wharf.table.key.KeyLookup;
-import io.wharf.table.key.KeyRange;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableState;
+import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The runs of a primary key. Each file has a key index of its own, which suffices while the key ranges of files exclude most of them, or
- * while all of those indexes are cached. A table gets runs once neither holds.
+ * while all of those indexes are cached. Once neither holds, the {@link OverlappingFiles files that overlap} get runs.
  */
 public final class PrimaryKeyRuns {
     private static final int KEY_INDEX_BYTES_PER_ROW = 32;
@@ -34,34 +29,39 @@ public final class PrimaryKeyRuns {
     /** Runs are built when the table has this part of the size from which they are searched. */
     private static final int BUILD_DIVISOR = 2;
 
-    // The number of files that may span one key is a quarter of all files, within these bounds.
-    private static final int MIN_OVERLAP_LIMIT = 8;
-    private static final int MAX_OVERLAP_LIMIT = 64;
-
+    private static final int MIN_FILE_COUNT = 8;
     private static final int MIN_ROWS_PER_BULK_KEY = 100;
 
     private PrimaryKeyRuns() {}
 
-    static boolean areWorthBuilding(TableStorage storage, TableState table) {
-        SegmentTree tree = table.getTree();
-        if (tree.size() < MIN_OVERLAP_LIMIT || !exceedsCache(storage, table, BUILD_DIVISOR)) {
-            return false;
-        }
-        KeyRange range = tree.getSegmentAt(tree.size() / 2).getRows().getKeyRange();
-        long high = LongMath.mean(range.lowerHigh(), range.upperHigh());
-        long low = LongMath.mean(range.lowerLow(), range.upperLow());
-        return tree.listSegments(0, Long.MAX_VALUE, new KeyRange(high, low, high, low))
-                        .size()
-                >= Math.clamp(tree.size() / 4, MIN_OVERLAP_LIMIT, MAX_OVERLAP_LIMIT);
+    static boolean areWorthBuilding(TableStorage storage, TableState table, StoredIndex index) {
+        return table.getTree().size() >= MIN_FILE_COUNT
+                && exceedsCache(storage, table, BUILD_DIVISOR)
+                && !OverlappingFiles.listFilesToCover(table, index).isEmpty();
+    }
+
+    /** Returns whether the key indexes of all files would take too much of the cache to be mapped. */
+    static boolean exceedsCache(TableStorage storage, TableState table) {
+        return exceedsCache(storage, table, 1);
+    }
+
+    /** Returns whether {@code keyCount} keys are so few that searching for each is cheaper than merging them with the key indexes. */
+    static boolean isSparseSearch(TableState table, long keyCount) {
+        return keyCount * MIN_ROWS_PER_BULK_KEY < table.getRowCount();
     }
 
     private static boolean exceedsCache(TableStorage storage, TableState table, int divisor) {
         SegmentTree tree = table.getTree();
-        boolean hasIntegerKey = table.getKeyColumns().size() == 1
-                && table.getKeyColumns().getFirst().type().getVectorKind() == VectorKind.LONG;
         return tree.size() > MAX_SEARCHED_FILE_COUNT / divisor
-                || tree.getRowCount() * (hasIntegerKey ? INTEGER_KEY_INDEX_BYTES_PER_ROW : KEY_INDEX_BYTES_PER_ROW)
+                || tree.getRowCount() * estimateIndexBytesPerRow(table.getKeyColumns())
                         > storage.getOptions().cacheCapacityBytes() / CACHE_DIVISOR / divisor;
+    }
+
+    /** Returns the size of a mapped key index for each row, if the keys are random. */
+    public static int estimateIndexBytesPerRow(List<ColumnDefinition> keyColumns) {
+        return keyColumns.isEmpty() || KeyBatch.hasHashedCodes(keyColumns)
+                ? KEY_INDEX_BYTES_PER_ROW
+                : INTEGER_KEY_INDEX_BYTES_PER_ROW;
     }
 
     /** Returns the index of the primary key if this node should search its runs instead of the files that they cover. */
@@ -73,55 +73,26 @@ public final class PrimaryKeyRuns {
 
     /** The same for {@code keyCount} keys, which can also be merged with the key indexes of all files, on all cores. */
     public static @Nullable StoredIndex findIndexForBulkSearch(TableState table, long keyCount) {
-        StoredIndex index = keyCount * MIN_ROWS_PER_BULK_KEY < table.getRowCount() ? findSearchedIndex(table) : null;
-        return index == null || doKeyIndexesFit(table) ? null : index;
+        StoredIndex index = isSparseSearch(table, keyCount) ? findSearchedIndex(table) : null;
+        return index == null || doKeyIndexesFit(Objects.requireNonNull(findStorage(table)), table) ? null : index;
     }
 
-    /** Unlike {@link #exceedsCache}, it uses the real sizes, which are a fifth of the estimate for ascending integers. */
-    private static boolean doKeyIndexesFit(TableState table) {
+    /** Unlike {@link #exceedsCache}, it uses the size of each file, which is smaller for ascending integers. */
+    static boolean doKeyIndexesFit(TableStorage storage, TableState table) {
         return table.getTree().size() <= MAX_SEARCHED_FILE_COUNT
                 && table.getSegments().stream()
-                                .mapToLong(segment -> segment.data() instanceof StoredFile file
-                                        ? file.getDescriptor()
-                                                .getKeyIndex()
-                                                .getObject()
-                                                .getSizeBytes()
-                                        : 0)
+                                .mapToLong(segment ->
+                                        segment.data() instanceof StoredFile file ? file.estimateKeyIndexBytes() : 0)
                                 .sum()
-                        <= Objects.requireNonNull(findStorage(table))
-                                        .getOptions()
-                                        .cacheCapacityBytes()
-                                / CACHE_DIVISOR;
+                        <= storage.getOptions().cacheCapacityBytes() / CACHE_DIVISOR;
     }
 
-    private static @Nullable TableStorage findStorage(TableState table) {
+    static @Nullable TableStorage findStorage(TableState table) {
         for (Segment segment : table.getSegments()) {
             if (segment.data() instanceof StoredFile file) {
                 return file.getStorage();
             }
         }
         return null;
-    }
-
-    /** Implements {@link TableSnapshot#findKeys} with the result of {@link #findSearchedIndex}. */
-    public static long[] findKeys(TableState table, StoredIndex index, RowBatch keys) {
-        KeyLookup lookup = new KeyLookup(KeyBatch.encodeKeys(keys));
-        SegmentKeySearch search = new SegmentKeySearch(lookup);
-        index.listUncoveredSegments(table.getTree())
-                .reversed()
-                .forEach(segment -> search.searchSegment(segment, 0, lookup.getRankCount()));
-        search.finishSearch();
-        long[] addresses = lookup.getAddresses();
-        int[] keyIndexes = IntStream.range(0, addresses.length)
-                .filter(keyIndex -> addresses[keyIndex] == TableSnapshot.ABSENT)
-                .toArray();
-        KeyProbes probes = KeyProbes.encodeRows(
-                index.layout(), keys.gather(keyIndexes, keyIndexes.length), row -> keyIndexes[row]);
-        probes.searchRuns(
-                Objects.requireNonNull(findStorage(table)),
-                index.runs(),
-                table.getTree(),
-                (probeIndex, address) -> addresses[(int) probes.getNumber(probeIndex)] = address);
-        return addresses;
     }
 }

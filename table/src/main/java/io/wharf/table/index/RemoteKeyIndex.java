@@ -21,7 +21,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A file's key index while the node has no copy of it. Its Bloom filter may be cached by itself. Thread-safe. */
+/** The key index of a file without key slots, while the node has no copy of it. Its Bloom filter may be cached by itself. Thread-safe. */
 public final class RemoteKeyIndex {
     /** Up to this many probes for absent keys are cheaper than the download of the Bloom filter. */
     private static final int MAX_UNFILTERED_PROBE_COUNT = 4;
@@ -123,8 +123,9 @@ public final class RemoteKeyIndex {
                 && object.getSizeBytes() > 2 * estimateReadBytes(MAX_SPARSE_KEY_COUNT);
     }
 
-    private static long estimateReadBytes(int codeCount) {
-        return ROUND_TRIP_BYTES + (long) codeCount * ObjectTrailer.BLOCK_BYTES;
+    /** Returns the cost of a search of an unmapped index, as a number of downloaded bytes. */
+    public static long estimateReadBytes(long codeCount) {
+        return ROUND_TRIP_BYTES + codeCount * ObjectTrailer.BLOCK_BYTES;
     }
 
     /** Returns null if the filter is useless or does not fit in the cache. */

@@ -3,38 +3,45 @@ package io.wharf.table.index;
 import io.wharf.common.Cancellation;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.page.PageBatch;
 import io.wharf.table.run.EntryBuffer;
 import io.wharf.table.run.EntryCursor;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.LeafCursor;
 import io.wharf.table.run.MergingCursor;
+import io.wharf.table.run.PartDirectory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the entries of one run that are in a span, in either direction. Each read fetches twice as many leaves as the last. */
+/** Reads the entries of one run that are in a span, in either direction. Each read fetches twice as many bytes as the last. */
 final class RunCursor extends EntryCursor {
-    private static final int MAX_READ_LEAF_COUNT = 16;
+    private static final int MAX_READ_BYTES = 256 << 10;
 
     /** Bounds the leaves that the cursors of one pass hold together. */
-    private static final int MAX_PASS_LEAF_COUNT = 1024;
+    private static final int MAX_PASS_BYTES = 16 << 20;
 
     private final TableStorage storage;
     private final IndexRun run;
     private final KeySpan span;
     private final boolean descending;
     private final boolean isSequential;
-    private final int maxReadLeafCount;
+    private final int maxReadBytes;
     private final Queue<LeafCursor> fetchedLeaves = new ArrayDeque<>();
     private int remainingPartCount;
     private int partIndex;
+    private RunPart.@Nullable Sections sections;
+    private int remainingSectionCount;
+    private int nextSectionIndex;
+    private @Nullable PartDirectory directory;
     private int remainingLeafCount;
     private int nextLeafIndex;
-    private int readLeafCount;
+    private int readBytes;
     private @Nullable EntryCursor leaf;
 
     private RunCursor(
@@ -43,8 +50,8 @@ final class RunCursor extends EntryCursor {
             KeySpan span,
             boolean descending,
             boolean isSequential,
-            int maxReadLeafCount) {
-        this.maxReadLeafCount = maxReadLeafCount;
+            int maxReadBytes) {
+        this.maxReadBytes = maxReadBytes;
         this.storage = storage;
         this.run = run;
         this.span = span;
@@ -52,31 +59,29 @@ final class RunCursor extends EntryCursor {
         this.isSequential = isSequential;
         remainingPartCount = run.findEndPart(span) - run.findFirstPart(span);
         partIndex = descending ? run.findEndPart(span) : run.findFirstPart(span) - 1;
-        readLeafCount = isSequential ? maxReadLeafCount : 1;
+        readBytes = isSequential ? maxReadBytes : 1;
     }
 
     /** Opens a cursor for a query, which is likely to stop early. */
     static RunCursor openForQuery(TableStorage storage, IndexRun run, KeySpan span, boolean descending) {
-        return new RunCursor(storage, run, span, descending, false, MAX_READ_LEAF_COUNT);
+        return new RunCursor(storage, run, span, descending, false, MAX_READ_BYTES);
     }
 
     /** Opens ascending cursors for one pass, which bypasses the cache. */
     static List<RunCursor> openForPass(TableStorage storage, List<IndexRun> runs, KeySpan span) {
         return runs.stream()
                 .map(run -> new RunCursor(
-                        storage,
-                        run,
-                        span,
-                        false,
-                        true,
-                        Math.clamp(MAX_PASS_LEAF_COUNT / runs.size(), 1, MAX_READ_LEAF_COUNT)))
+                        storage, run, span, false, true, Math.min(MAX_PASS_BYTES / runs.size(), MAX_READ_BYTES)))
                 .toList();
     }
 
     /** Moves {@code cursors} to their first entries in parallel, and merges them. */
     static MergingCursor mergeCursors(TableStorage storage, List<RunCursor> cursors, boolean descending) {
-        List<Supplier<Boolean>> starts =
-                cursors.stream().map(RunCursor::startCursor).toList();
+        PageBatch pages = new PageBatch(storage.getPageReader());
+        // All directories are requested before the first leaf.
+        List<Supplier<Boolean>> starts = cursors.stream().map(cursor -> cursor.startCursor(pages)).toList().stream()
+                .map(Supplier::get)
+                .toList();
         List<Boolean> hasEntry = cursors.stream().anyMatch(cursor -> cursor.isSequential)
                 ? storage.getIndexReaders().mapInParallel(starts, Supplier::get)
                 : starts.stream().map(Supplier::get).toList();
@@ -88,12 +93,15 @@ final class RunCursor extends EntryCursor {
                 descending);
     }
 
-    /** Starts to read the first leaves, and returns the first call of {@link #advanceEntry}. */
-    private Supplier<Boolean> startCursor() {
-        Supplier<List<LeafCursor>> leaves = remainingPartCount > 0 ? startFetch() : List::of;
+    /** Like {@link #startFetch}, but the last step is the first call of {@link #advanceEntry}. */
+    private Supplier<Supplier<Boolean>> startCursor(PageBatch pages) {
+        Supplier<Supplier<List<LeafCursor>>> fetch = remainingPartCount > 0 ? startFetch(pages) : () -> List::of;
         return () -> {
-            fetchedLeaves.addAll(leaves.get());
-            return advanceEntry();
+            Supplier<List<LeafCursor>> leaves = fetch.get();
+            return () -> {
+                fetchedLeaves.addAll(leaves.get());
+                return advanceEntry();
+            };
         };
     }
 
@@ -115,8 +123,10 @@ final class RunCursor extends EntryCursor {
     }
 
     private @Nullable EntryCursor openNextLeaf() {
-        if (fetchedLeaves.isEmpty() && (remainingLeafCount > 0 || remainingPartCount > 0)) {
-            fetchedLeaves.addAll(startFetch().get());
+        if (fetchedLeaves.isEmpty()
+                && (remainingLeafCount > 0 || remainingSectionCount > 0 || remainingPartCount > 0)) {
+            fetchedLeaves.addAll(
+                    startFetch(new PageBatch(storage.getPageReader())).get().get());
         }
         LeafCursor next = fetchedLeaves.poll();
         if (next == null) {
@@ -133,26 +143,42 @@ final class RunCursor extends EntryCursor {
         return entries.reverseEntries();
     }
 
-    private Supplier<List<LeafCursor>> startFetch() {
+    /** Starts to read the next directory if necessary. Returns the wait for that, which starts to read leaves and returns the wait for those. */
+    private Supplier<Supplier<List<LeafCursor>>> startFetch(PageBatch pages) {
         Cancellation.checkWait();
-        int step = descending ? -1 : 1;
-        boolean entersPart = remainingLeafCount == 0;
-        partIndex += entersPart ? step : 0;
+        if (remainingLeafCount > 0) {
+            return () -> startLeafRead(pages);
+        }
+        if (remainingSectionCount == 0) {
+            partIndex += descending ? -1 : 1;
+            remainingPartCount--;
+            sections = run.getParts().get(partIndex).parseSections();
+            remainingSectionCount = sections.findLastSection(span) - sections.findFirstSection(span) + 1;
+            nextSectionIndex = descending ? sections.findLastSection(span) : sections.findFirstSection(span);
+        }
+        Supplier<PartDirectory> read =
+                Objects.requireNonNull(sections).startDirectoryRead(storage, pages, nextSectionIndex);
+        nextSectionIndex += descending ? -1 : 1;
+        remainingSectionCount--;
+        return () -> {
+            PartDirectory leaves = read.get();
+            directory = leaves;
+            remainingLeafCount = leaves.findLastChild(span) - leaves.findFirstChild(span) + 1;
+            nextLeafIndex = descending ? leaves.findLastChild(span) : leaves.findFirstChild(span);
+            return startLeafRead(pages);
+        };
+    }
+
+    private Supplier<List<LeafCursor>> startLeafRead(PageBatch pages) {
+        List<ByteRange> ranges = new ArrayList<>();
+        int sizeBytes = 0;
+        for (; sizeBytes < readBytes && remainingLeafCount > 0; remainingLeafCount--) {
+            ranges.add(Objects.requireNonNull(directory).getChildRange(nextLeafIndex));
+            nextLeafIndex += descending ? -1 : 1;
+            sizeBytes += ranges.getLast().length();
+        }
+        readBytes = Math.min(Math.max(readBytes, 2 * sizeBytes), maxReadBytes);
         RunPart part = run.getParts().get(partIndex);
-        return part.startWithDirectory(storage, directory -> {
-            if (entersPart) {
-                remainingPartCount--;
-                remainingLeafCount = directory.findLastLeaf(span) - directory.findFirstLeaf(span) + 1;
-                nextLeafIndex = descending ? directory.findLastLeaf(span) : directory.findFirstLeaf(span);
-            }
-            List<ByteRange> ranges = new ArrayList<>();
-            for (;
-                    ranges.size() < readLeafCount && remainingLeafCount > 0;
-                    remainingLeafCount--, nextLeafIndex += step) {
-                ranges.add(directory.getLeafRange(nextLeafIndex));
-            }
-            readLeafCount = Math.min(2 * readLeafCount, maxReadLeafCount);
-            return part.startLeafRead(storage, ranges, isSequential);
-        });
+        return isSequential ? () -> part.readLeavesOnce(storage, ranges) : part.startLeafRead(storage, pages, ranges);
     }
 }

@@ -1,9 +1,13 @@
 package io.wharf.table.index;
 
-import com.google.common.collect.Lists;
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.page.PageAddress;
+import io.wharf.table.page.PageBatch;
+import io.wharf.table.page.PageChecksums;
 import io.wharf.table.proto.IndexPart;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.run.KeySpan;
@@ -12,9 +16,13 @@ import io.wharf.table.run.PartDirectory;
 import io.wharf.table.run.PartFilter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One object of an {@link IndexRun}, and the reads of it. Thread-safe. */
 final class RunPart {
@@ -25,6 +33,11 @@ final class RunPart {
     private final byte[] firstKey;
     private final byte[] lastKey;
 
+    /** The cost of a search without the cached filter, as a number of transferred bytes: a page of the filter, or else a leaf. */
+    private static final int PAGED_PROBE_BYTES = 4 << 10;
+
+    private static final int UNPAGED_PROBE_BYTES = 16 << 10;
+
     /** Guarded by this. */
     private long unfilteredReadBytes;
 
@@ -32,8 +45,12 @@ final class RunPart {
         firstKey = descriptor.getFirstKey().toByteArray();
         lastKey = descriptor.getLastKey().toByteArray();
         // The parsed keys would keep their whole log entry in the heap.
-        this.descriptor = descriptor.toBuilder()
-                .setFirstKey(UnsafeByteOperations.unsafeWrap(firstKey))
+        IndexPart.Builder detached = descriptor.toBuilder();
+        if (descriptor.hasPages()) {
+            detached.getPagesBuilder()
+                    .setRoot(ByteString.copyFrom(descriptor.getPages().getRoot().asReadOnlyByteBuffer()));
+        }
+        this.descriptor = detached.setFirstKey(UnsafeByteOperations.unsafeWrap(firstKey))
                 .setLastKey(UnsafeByteOperations.unsafeWrap(lastKey))
                 .build();
     }
@@ -43,7 +60,10 @@ final class RunPart {
     }
 
     long estimateHeapBytes() {
-        return (long) OVERHEAD_BYTES + firstKey.length + lastKey.length;
+        return (long) OVERHEAD_BYTES
+                + firstKey.length
+                + lastKey.length
+                + descriptor.getPages().getSerializedSize();
     }
 
     boolean endsBefore(KeySpan span) {
@@ -54,7 +74,20 @@ final class RunPart {
         return Arrays.compareUnsigned(firstKey, span.end()) >= 0;
     }
 
-    PartDirectory loadDirectory(TableStorage storage) {
+    boolean isPaged() {
+        return descriptor.hasPages();
+    }
+
+    /** Returns about how many entries {@code leafBytes} of the leaves have. */
+    long estimateEntryCount(long leafBytes) {
+        return leafBytes * descriptor.getEntryCount() / descriptor.getObject().getSizeBytes();
+    }
+
+    Sections parseSections() {
+        return new Sections();
+    }
+
+    private PartDirectory loadFooter(TableStorage storage) {
         ObjectReference object = descriptor.getObject();
         ByteRange range =
                 ByteRange.createRange(object.getSizeBytes() - descriptor.getDirectoryBytes(), object.getSizeBytes());
@@ -62,40 +95,106 @@ final class RunPart {
                 .loadMetadata(
                         object,
                         PartDirectory.class,
-                        () -> new PartDirectory(storage.getObjectReader()
+                        () -> PartDirectory.parseFooter(storage.getObjectReader()
                                 .readRanges(object, List.of(range))
                                 .getFirst()),
                         PartDirectory::estimateHeapBytes);
     }
 
-    /** See {@link io.wharf.table.cache.ObjectReader#startAfterMetadata}. */
-    <T> Supplier<T> startWithDirectory(TableStorage storage, Function<PartDirectory, Supplier<T>> start) {
-        return storage.getObjectReader()
-                .startAfterMetadata(
-                        descriptor.getObject(), PartDirectory.class, () -> start.apply(loadDirectory(storage)));
+    /** Returns the wait for the leaves at {@code ranges}, which can be called once. They join {@code pages} if the part has pages. */
+    Supplier<List<LeafCursor>> startLeafRead(TableStorage storage, PageBatch pages, List<ByteRange> ranges) {
+        if (!isPaged()) {
+            Supplier<List<ByteBuffer>> leaves = storage.getObjectReader().startRead(descriptor.getObject(), ranges);
+            return () -> leaves.get().stream().map(this::openLeaf).toList();
+        }
+        List<Supplier<ByteBuffer>> leaves =
+                ranges.stream().map(range -> addPage(pages, range)).toList();
+        return () -> leaves.stream().map(leaf -> openLeaf(leaf.get())).toList();
     }
 
-    /** Returns the wait for the leaves at {@code ranges}, which take one round trip. Those of a sequential pass are not cached. */
-    Supplier<List<LeafCursor>> startLeafRead(TableStorage storage, List<ByteRange> ranges, boolean isSequential) {
-        Supplier<List<ByteBuffer>> leaves = isSequential
-                ? () -> storage.getObjectReader().readRangesOnce(descriptor.getObject(), ranges)
-                : storage.getObjectReader().startRead(descriptor.getObject(), ranges);
-        return () ->
-                List.copyOf(Lists.transform(leaves.get(), leaf -> new LeafCursor(leaf, descriptor.getRowIdOffset())));
+    /** Reads the adjacent, ascending {@code ranges} for a sequential pass, whose leaves are not cached. */
+    List<LeafCursor> readLeavesOnce(TableStorage storage, List<ByteRange> ranges) {
+        ByteRange whole = ByteRange.createRange(
+                ranges.getFirst().offset(), ranges.getLast().getEndOffset());
+        ByteBuffer content = storage.getObjectReader()
+                .readRangesOnce(descriptor.getObject(), List.of(whole))
+                .getFirst();
+        return ranges.stream()
+                .map(range -> content.slice((int) (range.offset() - whole.offset()), range.length()))
+                .map(leaf -> openLeaf(isPaged() ? PageChecksums.sliceContent(leaf) : leaf))
+                .toList();
     }
 
-    /** Counts the reads of {@code leafCount} leaves. Returns true, and starts again, once they reach {@code limitBytes}. */
-    synchronized boolean countUnfilteredReads(int leafCount, long limitBytes) {
-        unfilteredReadBytes += (long) leafCount * PartDirectory.LEAF_BYTES;
+    private LeafCursor openLeaf(ByteBuffer content) {
+        return new LeafCursor(content, descriptor.getRowIdOffset());
+    }
+
+    private Supplier<ByteBuffer> addPage(PageBatch pages, ByteRange range) {
+        return pages.addPage(new PageAddress(
+                descriptor.getObject(), descriptor.getPages().getChecksumSeed(), range.offset(), range.length()));
+    }
+
+    /** Adds the filter's pages for {@code keyHashes} to {@code pages}, and returns the test of those hashes, which waits for them. */
+    LongPredicate startFilterRead(PageBatch pages, long[] keyHashes) {
+        Map<ByteRange, Supplier<ByteBuffer>> contents = new HashMap<>();
+        for (long keyHash : keyHashes) {
+            contents.computeIfAbsent(
+                    PartFilter.getPageRange(descriptor, keyHash),
+                    range -> Suppliers.memoize(addPage(pages, range)::get));
+        }
+        return keyHash -> PartFilter.mayContain(
+                descriptor,
+                Objects.requireNonNull(contents.get(PartFilter.getPageRange(descriptor, keyHash)))
+                        .get(),
+                keyHash);
+    }
+
+    /** Returns the cost of a search for {@code keyCount} keys without the cached filter, as a number of transferred bytes. */
+    long estimateProbeBytes(int keyCount) {
+        return (long) keyCount * (isPaged() ? PAGED_PROBE_BYTES : UNPAGED_PROBE_BYTES);
+    }
+
+    /** Counts a search for {@code keyCount} keys without the cached filter. Returns true, and starts again, once they reach {@code limitBytes}. */
+    synchronized boolean countUnfilteredReads(int keyCount, long limitBytes) {
+        unfilteredReadBytes += estimateProbeBytes(keyCount);
         boolean hasReachedLimit = unfilteredReadBytes >= limitBytes;
         unfilteredReadBytes = hasReachedLimit ? 0 : unfilteredReadBytes;
         return hasReachedLimit;
     }
 
     PartFilter readFilter(TableStorage storage) {
-        ByteRange range = new ByteRange(descriptor.getFilterOffset(), descriptor.getFilterBytes());
-        return new PartFilter(storage.getObjectReader()
-                .readRangesOnce(descriptor.getObject(), List.of(range))
-                .getFirst());
+        return new PartFilter(
+                descriptor,
+                storage.getObjectReader()
+                        .readRangesOnce(descriptor.getObject(), List.of(PartFilter.getStoredRange(descriptor)))
+                        .getFirst());
+    }
+
+    /** The consecutive groups of leaves that each have a directory. A part without pages has one. */
+    final class Sections {
+        private final @Nullable PartDirectory root = isPaged()
+                ? PartDirectory.parseDirectory(descriptor.getPages().getRoot().asReadOnlyByteBuffer())
+                : null;
+
+        int findFirstSection(KeySpan span) {
+            return root == null ? 0 : root.findFirstChild(span);
+        }
+
+        int findLastSection(KeySpan span) {
+            return root == null ? 0 : root.findLastChild(span);
+        }
+
+        /** Returns the wait for the directory of a section, which can be called once. */
+        Supplier<PartDirectory> startDirectoryRead(TableStorage storage, PageBatch pages, int sectionIndex) {
+            if (root == null) {
+                return storage.getObjectReader()
+                        .startAfterMetadata(
+                                descriptor.getObject(),
+                                PartDirectory.class,
+                                () -> Suppliers.ofInstance(loadFooter(storage)));
+            }
+            Supplier<ByteBuffer> page = addPage(pages, root.getChildRange(sectionIndex));
+            return () -> PartDirectory.parseDirectory(page.get());
+        }
     }
 }

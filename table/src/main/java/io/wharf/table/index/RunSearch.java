@@ -1,58 +1,61 @@
 package io.wharf.table.index;
 
 import com.google.common.collect.Lists;
+import io.wharf.common.Cancellation;
 import io.wharf.table.TableStorage;
+import io.wharf.table.page.PageBatch;
 import io.wharf.table.run.EntryCursor;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.LeafCursor;
 import io.wharf.table.run.PartDirectory;
 import io.wharf.table.run.PartFilter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Searches runs for many spans at once. It takes two round trips: one for the uncached directories, and one for the leaves. */
+/**
+ * Searches runs for many spans at once. For all parts together, it takes one round trip for the uncached filters, one for the uncached
+ * directories, and one for the leaves. One thread uses it.
+ */
 final class RunSearch {
-    /** Bounds the memory of one read. */
+    /** These bound the directories and the started reads that are in memory. A part without pages starts its reads at once. */
+    private static final int MAX_GROUP_SECTION_COUNT = 1024;
+
+    private static final int MAX_GROUP_UNPAGED_COUNT = 32;
     private static final int MAX_READ_LEAF_COUNT = 64;
 
-    /** More spans, summed over the parts, are searched by several threads. */
-    private static final int MAX_SERIAL_SEARCH_COUNT = 64;
-
-    /** Receives entries, from one thread at a time. */
+    /** Receives entries. */
     interface MatchConsumer {
         void acceptMatch(int spanIndex, EntryCursor entry);
     }
 
     private record PartSearch(RunPart part, IntArrayList spanIndexes) {
-        /** Removes the keys that {@code filter} excludes, and returns whether none remains. */
-        boolean applyFilter(@Nullable PartFilter filter, IntToLongFunction getKeyHash) {
-            if (filter != null) {
-                spanIndexes.removeIf((int spanIndex) -> !filter.mayContain(getKeyHash.applyAsLong(spanIndex)));
-            }
-            return spanIndexes.isEmpty();
+        void applyFilter(LongPredicate mayContain, IntToLongFunction getKeyHash) {
+            spanIndexes.removeIf((int spanIndex) -> !mayContain.test(getKeyHash.applyAsLong(spanIndex)));
         }
     }
+
+    private record SectionSearch(RunPart part, RunPart.Sections sections, int sectionIndex, IntArrayList spanIndexes) {}
 
     private final TableStorage storage;
     private final List<KeySpan> spans;
     private final MatchConsumer consumer;
-    private final AtomicLong remainingEntryCount;
+    private final PageBatch pages;
+    private long remainingEntryCount;
 
     /** {@code spans} ascend, and are disjoint or equal. */
     RunSearch(TableStorage storage, List<KeySpan> spans, long maxEntryCount, MatchConsumer consumer) {
         this.storage = storage;
         this.spans = spans;
         this.consumer = consumer;
-        remainingEntryCount = new AtomicLong(maxEntryCount);
+        pages = new PageBatch(storage.getPageReader());
+        remainingEntryCount = maxEntryCount;
     }
 
     /**
@@ -63,35 +66,15 @@ final class RunSearch {
     boolean searchRuns(List<IndexRun> runs, @Nullable IntToLongFunction getKeyHash) {
         List<PartSearch> searches = new ArrayList<>();
         runs.forEach(run -> addSearches(run, searches));
-        if (getKeyHash != null) {
-            searches.removeIf(search -> search.applyFilter(storage.getKeyCache().findFilter(search.part), getKeyHash));
-        }
-        return searches.isEmpty() || storage.getLookupAdmission().callRead(() -> searchParts(searches, getKeyHash));
-    }
-
-    private boolean searchParts(List<PartSearch> searches, @Nullable IntToLongFunction getKeyHash) {
-        if (searches.stream().mapToInt(search -> search.spanIndexes.size()).sum() <= MAX_SERIAL_SEARCH_COUNT) {
-            return searches.stream().map(search -> startSearch(search, getKeyHash)).toList().stream()
-                    .allMatch(Supplier::get);
-        }
-        return !storage.getIndexReaders()
-                .mapInParallel(
-                        searches, search -> startSearch(search, getKeyHash).get())
-                .contains(false);
-    }
-
-    private Supplier<Boolean> startSearch(PartSearch search, @Nullable IntToLongFunction getKeyHash) {
-        if (remainingEntryCount.get() < 0 || (getKeyHash != null && applyUncachedFilter(search, getKeyHash))) {
-            return () -> remainingEntryCount.get() >= 0;
-        }
-        return search.part.startWithDirectory(storage, directory -> startLeafSearch(search, directory));
-    }
-
-    /** Returns whether no key remains. */
-    private boolean applyUncachedFilter(PartSearch search, IntToLongFunction getKeyHash) {
-        KeyCache cache = storage.getKeyCache();
-        return cache.findFilter(search.part) == null
-                && search.applyFilter(cache.tryLoadFilter(storage, search.part, search.spanIndexes.size()), getKeyHash);
+        List<PartSearch> unfiltered = getKeyHash == null ? List.of() : applyCachedFilters(searches, getKeyHash);
+        searches.removeIf(search -> search.spanIndexes.isEmpty());
+        return searches.isEmpty()
+                || storage.getLookupAdmission().callRead(() -> {
+                    if (getKeyHash != null) {
+                        applyStoredFilters(unfiltered, runs.size() > 1, getKeyHash);
+                    }
+                    return searchParts(searches);
+                });
     }
 
     private void addSearches(IndexRun run, List<PartSearch> searches) {
@@ -111,15 +94,90 @@ final class RunSearch {
         }
     }
 
-    /** Starts to read the first leaves, and returns the rest of the search. */
-    private Supplier<Boolean> startLeafSearch(PartSearch search, PartDirectory directory) {
-        long entriesPerLeaf = search.part.getDescriptor().getEntryCount() / directory.getLeafCount();
-        Map<Integer, IntArrayList> spanIndexesByLeaf = new LinkedHashMap<>();
-        long enclosedLeafCount = 0;
+    /** Returns those of {@code searches} whose filters are not in the heap. */
+    private List<PartSearch> applyCachedFilters(List<PartSearch> searches, IntToLongFunction getKeyHash) {
+        List<PartSearch> unfiltered = new ArrayList<>();
+        for (PartSearch search : searches) {
+            PartFilter filter = storage.getKeyCache().findFilter(search.part);
+            if (filter != null) {
+                search.applyFilter(filter::mayContain, getKeyHash);
+            } else if (search.part.getDescriptor().getFilterBytes() > 0) {
+                unfiltered.add(search);
+            }
+        }
+        return unfiltered;
+    }
+
+    /** With a single run, the pages of a filter would add a round trip to the search of a present key. */
+    private void applyStoredFilters(List<PartSearch> searches, boolean readsPages, IntToLongFunction getKeyHash) {
+        List<Runnable> filterings = new ArrayList<>();
+        for (PartSearch search : searches) {
+            PartFilter filter = storage.getKeyCache().tryLoadFilter(storage, search.part, search.spanIndexes.size());
+            if (filter != null) {
+                search.applyFilter(filter::mayContain, getKeyHash);
+            } else if (readsPages && search.part.isPaged()) {
+                LongPredicate mayContain = search.part.startFilterRead(
+                        pages,
+                        search.spanIndexes.intStream().mapToLong(getKeyHash).toArray());
+                filterings.add(() -> search.applyFilter(mayContain, getKeyHash));
+            }
+        }
+        filterings.forEach(Runnable::run);
+    }
+
+    private boolean searchParts(List<PartSearch> searches) {
+        List<SectionSearch> sections = new ArrayList<>();
+        for (PartSearch search : searches) {
+            if (!search.spanIndexes.isEmpty()) {
+                addSectionSearches(search, sections);
+            }
+        }
+        boolean isPaged = sections.stream().allMatch(search -> search.part.isPaged());
+        for (List<SectionSearch> group :
+                Lists.partition(sections, isPaged ? MAX_GROUP_SECTION_COUNT : MAX_GROUP_UNPAGED_COUNT)) {
+            if (remainingEntryCount < 0) {
+                break;
+            }
+            Cancellation.checkWait();
+            List<Supplier<PartDirectory>> directories = group.stream()
+                    .map(search -> search.sections.startDirectoryRead(storage, pages, search.sectionIndex))
+                    .toList();
+            List<Runnable> leafSearches = new ArrayList<>();
+            for (int index = 0; index < group.size() && remainingEntryCount >= 0; index++) {
+                leafSearches.add(
+                        startLeafSearch(group.get(index), directories.get(index).get()));
+            }
+            leafSearches.forEach(Runnable::run);
+        }
+        return remainingEntryCount >= 0;
+    }
+
+    private void addSectionSearches(PartSearch search, List<SectionSearch> output) {
+        RunPart.Sections sections = search.part.parseSections();
+        int lastSectionIndex = -1;
         for (int spanIndex : search.spanIndexes) {
-            int firstLeaf = directory.findFirstLeaf(spans.get(spanIndex));
-            int lastLeaf = directory.findLastLeaf(spans.get(spanIndex));
-            enclosedLeafCount += Math.max(0, lastLeaf - firstLeaf - 1);
+            KeySpan span = spans.get(spanIndex);
+            for (int index = sections.findFirstSection(span); index <= sections.findLastSection(span); index++) {
+                if (index != lastSectionIndex) {
+                    output.add(new SectionSearch(search.part, sections, index, new IntArrayList()));
+                    lastSectionIndex = index;
+                }
+                output.getLast().spanIndexes.add(spanIndex);
+            }
+        }
+    }
+
+    /** Starts to read the first leaves, and returns the rest of the search. */
+    private Runnable startLeafSearch(SectionSearch search, PartDirectory directory) {
+        Int2ObjectMap<IntArrayList> spanIndexesByLeaf = new Int2ObjectLinkedOpenHashMap<>();
+        long enclosedBytes = 0;
+        for (int spanIndex : search.spanIndexes) {
+            int firstLeaf = directory.findFirstChild(spans.get(spanIndex));
+            int lastLeaf = directory.findLastChild(spans.get(spanIndex));
+            enclosedBytes += Math.max(
+                    0,
+                    directory.getChildRange(lastLeaf).offset()
+                            - directory.getChildRange(firstLeaf).getEndOffset());
             for (int leafIndex = firstLeaf; leafIndex <= lastLeaf; leafIndex++) {
                 spanIndexesByLeaf
                         .computeIfAbsent(leafIndex, _ -> new IntArrayList())
@@ -127,32 +185,37 @@ final class RunSearch {
             }
         }
         // A wide span is rejected before its leaves are fetched.
-        long prepaidCount = enclosedLeafCount * entriesPerLeaf;
-        if (remainingEntryCount.addAndGet(-prepaidCount) < 0 || spanIndexesByLeaf.isEmpty()) {
-            return () -> remainingEntryCount.get() >= 0;
+        long prepaidCount = search.part.estimateEntryCount(enclosedBytes);
+        remainingEntryCount -= prepaidCount;
+        if (remainingEntryCount < 0) {
+            return () -> {};
         }
-        Function<List<Integer>, Supplier<List<LeafCursor>>> startRead = leafIndexes ->
-                search.part.startLeafRead(storage, Lists.transform(leafIndexes, directory::getLeafRange), false);
         List<List<Integer>> batches = Lists.partition(List.copyOf(spanIndexesByLeaf.keySet()), MAX_READ_LEAF_COUNT);
-        Supplier<List<LeafCursor>> firstRead = startRead.apply(batches.getFirst());
+        List<Supplier<List<LeafCursor>>> reads = new ArrayList<>();
+        for (List<Integer> leafIndexes : batches) {
+            Supplier<Supplier<List<LeafCursor>>> start = () ->
+                    search.part.startLeafRead(storage, pages, Lists.transform(leafIndexes, directory::getChildRange));
+            reads.add(
+                    reads.isEmpty() || search.part.isPaged()
+                            ? start.get()
+                            : () -> start.get().get());
+        }
         return () -> {
             long unusedCount = prepaidCount;
-            for (int batchIndex = 0; batchIndex < batches.size() && remainingEntryCount.get() >= 0; batchIndex++) {
-                List<Integer> leafIndexes = batches.get(batchIndex);
-                List<LeafCursor> leaves = (batchIndex == 0 ? firstRead : startRead.apply(leafIndexes)).get();
+            for (int batchIndex = 0; batchIndex < batches.size() && remainingEntryCount >= 0; batchIndex++) {
+                List<LeafCursor> leaves = reads.get(batchIndex).get();
                 for (int index = 0; index < leaves.size(); index++) {
-                    unusedCount -= searchLeaf(
-                            leaves.get(index), Objects.requireNonNull(spanIndexesByLeaf.get(leafIndexes.get(index))));
+                    unusedCount -= searchLeaf(leaves.get(index), spanIndexesByLeaf.get((int)
+                            batches.get(batchIndex).get(index)));
                 }
-                remainingEntryCount.addAndGet(Math.min(0, unusedCount));
+                remainingEntryCount += Math.min(0, unusedCount);
                 unusedCount = Math.max(0, unusedCount);
             }
-            return remainingEntryCount.get() >= 0;
         };
     }
 
     /** Returns the number of matches. */
-    private synchronized int searchLeaf(LeafCursor leaf, IntArrayList spanIndexes) {
+    private int searchLeaf(LeafCursor leaf, IntArrayList spanIndexes) {
         int matchCount = 0;
         for (int spanIndex : spanIndexes) {
             for (leaf.seekSpan(spans.get(spanIndex)); leaf.advanceEntry(); matchCount++) {

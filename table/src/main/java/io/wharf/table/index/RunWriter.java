@@ -2,6 +2,7 @@ package io.wharf.table.index;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FormatFeature;
 import io.wharf.table.TableStorage;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
 
 /** Uploads the parts of one index's runs. {@code uploadListener} receives the key of each object. Thread-safe. */
 record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadListener) {
-    /** The directory and the block checksums of such a part together take about as much as a leaf. */
+    /** A section of such a part has a directory of about the size of a leaf. */
     private static final long MAX_PART_BYTES = 16 << 20;
 
     private static final int MAX_FILES_PER_PART = 4;
@@ -44,7 +45,8 @@ record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadL
                                     runEntryCount < LARGE_RUN_ENTRY_COUNT
                                             ? KEYS_PER_FILTER_BLOCK
                                             : LARGE_RUN_KEYS_PER_FILTER_BLOCK)
-                            : null);
+                            : null,
+                    storage.getClusterFormat().allowsFeature(FormatFeature.ROW_SLOTS));
             ObjectReference object = Cancellation.callCancellably(
                     () -> storage.createObject(scope.createDataKey("index"), writer::writePart));
             uploadListener.accept(object.getKey());

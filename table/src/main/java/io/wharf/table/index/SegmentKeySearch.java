@@ -6,6 +6,7 @@ import io.wharf.table.TableStorage;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.ProbeKeys;
+import io.wharf.table.slot.SlotBatch;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.SegmentRows;
 import io.wharf.table.state.StoredFile;
@@ -15,7 +16,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,19 +27,27 @@ import org.jspecify.annotations.Nullable;
  * the cached segments leave a key in its range unfound, and then in parallel with the next ones.
  */
 public final class SegmentKeySearch {
+    private static final int MIN_ROUND_PROBE_COUNT = 16;
+    private static final int ROUND_PROBES_PER_KEY = 4;
+
     private record DeferredFile(TableSegment segment, StoredFile file, int firstRank, int endRank) {}
 
     private record UnfilteredSearch(TableSegment segment, int firstRank, int endRank) {}
 
     private final KeyLookup lookup;
+    private final Predicate<TableStorage> mapsIndexes;
     private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
+    private final List<DeferredFile> consecutiveFiles = new ArrayList<>();
+    private final List<DeferredFile> slottedFiles = new ArrayList<>();
     private final List<DeferredFile> deferredFiles = new ArrayList<>();
 
     /** Null until the search meets a file. A tail alone needs no shared filter. */
     private @Nullable TableStorage storage;
 
-    public SegmentKeySearch(KeyLookup lookup) {
+    /** {@code mapsIndexes} tells whether the table is so small that files with key slots should get mapped key indexes. */
+    public SegmentKeySearch(KeyLookup lookup, Predicate<TableStorage> mapsIndexes) {
         this.lookup = lookup;
+        this.mapsIndexes = mapsIndexes;
     }
 
     public KeyLookup getLookup() {
@@ -56,7 +68,11 @@ public final class SegmentKeySearch {
         boolean isFiltered = lookup.restrictKeys(segment.getFilterMembership());
         if (!isFiltered || lookup.hasPendingKey(firstRank, endRank)) {
             if (rows instanceof StoredFile file && file.findMappedKeyIndex() == null) {
-                if (!file.excludesKeys(lookup.selectKeys(firstRank, endRank))) {
+                if (file.hasKeySlots()) {
+                    file.markSearched();
+                    (file.hasConsecutiveKeys() ? consecutiveFiles : slottedFiles)
+                            .add(new DeferredFile(segment, file, firstRank, endRank));
+                } else if (!file.excludesKeys(lookup.selectKeys(firstRank, endRank))) {
                     deferredFiles.add(new DeferredFile(segment, file, firstRank, endRank));
                 }
             } else {
@@ -71,8 +87,21 @@ public final class SegmentKeySearch {
 
     /** Throws 53000 if it needs uncached key indexes, and the node cannot keep up with such reads. */
     public void finishSearch() {
-        if (storage != null && deferredFiles.stream().anyMatch(this::hasPendingKey)) {
-            storage.getLookupAdmission().runRead(this::searchDeferredFiles);
+        for (DeferredFile deferred : consecutiveFiles) {
+            lookup.findConsecutiveKeys(
+                    deferred.firstRank,
+                    deferred.endRank,
+                    deferred.file.getKeyRange().lowerHigh(),
+                    deferred.segment.getMask()::isDeleted,
+                    deferred.segment.getFirstRowId());
+        }
+        TableStorage fileStorage = storage;
+        if (fileStorage != null
+                && Stream.concat(slottedFiles.stream(), deferredFiles.stream()).anyMatch(this::hasPendingKey)) {
+            fileStorage.getLookupAdmission().runRead(() -> {
+                searchSlottedFiles(fileStorage);
+                searchDeferredFiles();
+            });
         }
         // A shared filter would not have excluded the keys that another segment has.
         for (UnfilteredSearch search : unfilteredSearches) {
@@ -85,6 +114,38 @@ public final class SegmentKeySearch {
         }
     }
 
+    /** Each round searches the next files for the keys that are still pending, so that overlapping files do not multiply all keys. */
+    private void searchSlottedFiles(TableStorage fileStorage) {
+        boolean recordsReads = !slottedFiles.isEmpty() && mapsIndexes.test(fileStorage);
+        long maxProbeCount = Math.max(MIN_ROUND_PROBE_COUNT, (long) ROUND_PROBES_PER_KEY * lookup.getRankCount());
+        for (int nextIndex = 0; nextIndex < slottedFiles.size(); ) {
+            Cancellation.checkWait();
+            SlotBatch batch = fileStorage.getFileCache().createSlotBatch();
+            List<DeferredFile> round = new ArrayList<>();
+            List<KeySlotSearch> searches = new ArrayList<>();
+            for (long probeCount = 0; nextIndex < slottedFiles.size() && probeCount < maxProbeCount; nextIndex++) {
+                DeferredFile deferred = slottedFiles.get(nextIndex);
+                ProbeKeys keys = lookup.selectKeys(deferred.firstRank, deferred.endRank);
+                long keyCount = keys.countKeys();
+                if (keyCount > 0) {
+                    probeCount += keyCount;
+                    round.add(deferred);
+                    searches.add(new KeySlotSearch(deferred.file, keys, batch));
+                    if (recordsReads) {
+                        deferred.file.recordKeySlotRead(keyCount);
+                    }
+                }
+            }
+            searches.forEach(KeySlotSearch::findCandidates);
+            finishReads(
+                    round,
+                    IntStream.range(0, round.size())
+                            .mapToObj(index -> searches.get(index)
+                                    .startKeyRead(round.get(index).segment.getMask()::isDeleted))
+                            .toList());
+        }
+    }
+
     private void searchDeferredFiles() {
         for (List<DeferredFile> candidates : Lists.partition(deferredFiles, TableStorage.MAX_CONCURRENT_INDEX_READS)) {
             List<DeferredFile> group =
@@ -92,17 +153,21 @@ public final class SegmentKeySearch {
             List<Supplier<Optional<KeyIndex>>> reads = group.stream()
                     .map(deferred -> startRead(deferred, group.size() > 1))
                     .toList();
-            List<Optional<KeyIndex>> indexes = reads.stream().map(Supplier::get).toList();
-            for (int index = 0; index < group.size(); index++) {
-                DeferredFile deferred = group.get(index);
-                indexes.get(index)
-                        .ifPresent(keyIndex -> keyIndex.findKeys(
-                                lookup,
-                                deferred.firstRank,
-                                deferred.endRank,
-                                deferred.segment.getMask()::isDeleted,
-                                deferred.segment.getFirstRowId()));
-            }
+            finishReads(group, reads);
+        }
+    }
+
+    private void finishReads(List<DeferredFile> files, List<Supplier<Optional<KeyIndex>>> reads) {
+        List<Optional<KeyIndex>> indexes = reads.stream().map(Supplier::get).toList();
+        for (int index = 0; index < files.size(); index++) {
+            DeferredFile deferred = files.get(index);
+            indexes.get(index)
+                    .ifPresent(keyIndex -> keyIndex.findKeys(
+                            lookup,
+                            deferred.firstRank,
+                            deferred.endRank,
+                            deferred.segment.getMask()::isDeleted,
+                            deferred.segment.getFirstRowId()));
         }
     }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.wharf.table.key.KeyRange;
 import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.state.SegmentTree;
@@ -12,6 +13,7 @@ import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,14 +95,44 @@ public record StoredIndex(
 
     /** Returns, in order, the segments with live rows that the runs do not answer for, in time that depends on their number. */
     public List<TableSegment> listUncoveredSegments(SegmentTree tree) {
+        return listUncoveredSegments(tree, 0, Long.MAX_VALUE);
+    }
+
+    /** The same for the segments from {@code fromRowId} to before {@code toRowId}, which are bounds of spaces. */
+    List<TableSegment> listUncoveredSegments(SegmentTree tree, long fromRowId, long toRowId) {
+        return collectSegments(
+                tree,
+                ids -> ids.upperEndpoint() <= fromRowId || ids.lowerEndpoint() >= toRowId
+                        ? List.of()
+                        : tree.listSegments(
+                                Math.max(fromRowId, ids.lowerEndpoint()), Math.min(toRowId, ids.upperEndpoint())));
+    }
+
+    /** The same for the segments whose keys overlap {@code range}. */
+    public List<TableSegment> listUncoveredSegments(SegmentTree tree, KeyRange range) {
+        return collectSegments(tree, ids -> tree.listSegments(ids.lowerEndpoint(), ids.upperEndpoint(), range));
+    }
+
+    private List<TableSegment> collectSegments(SegmentTree tree, Function<Range<Long>, List<TableSegment>> select) {
         List<TableSegment> segments = new ArrayList<>();
-        long startId = 0;
-        for (Range<Long> range : coveredIds.asRanges()) {
-            addSegments(tree, startId, range.lowerEndpoint(), segments);
-            startId = range.upperEndpoint();
+        for (Range<Long> ids : listUncoveredIds(tree)) {
+            select.apply(ids).stream()
+                    .filter(segment -> segment.getLiveRowCount() > 0)
+                    .forEach(segments::add);
         }
-        addSegments(tree, startId, Long.MAX_VALUE, segments);
         return segments;
+    }
+
+    /** Returns ascending ranges that have the whole of each segment with an uncovered id, and no id of another segment. */
+    List<Range<Long>> listUncoveredIds(SegmentTree tree) {
+        List<Range<Long>> ranges = new ArrayList<>();
+        long startId = 0;
+        for (Range<Long> covered : coveredIds.asRanges()) {
+            addRange(tree, startId, covered.lowerEndpoint(), ranges);
+            startId = covered.upperEndpoint();
+        }
+        addRange(tree, startId, Long.MAX_VALUE, ranges);
+        return ranges;
     }
 
     List<TableSegment> listUncoveredFiles(SegmentTree tree) {
@@ -109,12 +141,14 @@ public record StoredIndex(
                 .toList();
     }
 
-    private static void addSegments(SegmentTree tree, long startId, long endId, List<TableSegment> output) {
-        for (TableSegment segment : tree.listSegments(startId, endId)) {
-            if (segment.getLiveRowCount() > 0
-                    && (output.isEmpty() || output.getLast().getFirstRowId() < segment.getFirstRowId())) {
-                output.add(segment);
-            }
+    private static void addRange(SegmentTree tree, long startId, long endId, List<Range<Long>> output) {
+        TableSegment first = startId < endId ? tree.findFirstEndingAfter(startId) : null;
+        if (first == null || first.getFirstRowId() >= endId) {
+            return;
         }
+        boolean continuesLast = !output.isEmpty() && output.getLast().upperEndpoint() > first.getFirstRowId();
+        output.add(Range.closedOpen(
+                continuesLast ? output.removeLast().lowerEndpoint() : first.getFirstRowId(),
+                Objects.requireNonNull(tree.findFloor(endId - 1)).getEndRowId()));
     }
 }

@@ -53,6 +53,11 @@ public final class BloomFilter {
                 == 0;
     }
 
+    /** Returns the offset of the block for {@code code} in a filter of {@code filterBytes}. */
+    public static int computeBlockOffset(long code, int filterBytes) {
+        return computeBlockIndex(computeHash(code), filterBytes / BLOCK_BYTES) * BLOCK_BYTES;
+    }
+
     static long computeHash(long code) {
         return HashCommon.murmurHash3(code);
     }

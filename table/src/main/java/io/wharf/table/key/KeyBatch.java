@@ -1,11 +1,14 @@
 package io.wharf.table.key;
 
+import io.wharf.data.ColumnDefinition;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.RowBatch;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,11 @@ public final class KeyBatch {
     /** Encodes the rows of {@code keyColumns}, which has at least one column. */
     public static KeyBatch encodeKeys(RowBatch keyColumns) {
         return KeyEncoder.encodeKeys(keyColumns);
+    }
+
+    /** Returns the keys that are their own {@code codes}. */
+    public static KeyBatch wrapCodes(long[] codes) {
+        return new KeyBatch(codes.length, codes, null, null);
     }
 
     public int size() {
@@ -75,7 +83,18 @@ public final class KeyBatch {
         return repeated;
     }
 
-    long[] getCodes() {
+    /** Returns whether the codes of keys with {@code keyColumns} are hashes. */
+    public static boolean hasHashedCodes(List<ColumnDefinition> keyColumns) {
+        VectorKind kind = keyColumns.getFirst().type().getVectorKind();
+        return keyColumns.size() > 1 || kind == VectorKind.BYTES || kind == VectorKind.OBJECT;
+    }
+
+    public boolean hasHashedCodes() {
+        return strings != null;
+    }
+
+    /** Returns an array that starts with the codes. */
+    public long[] getCodes() {
         return codes;
     }
 

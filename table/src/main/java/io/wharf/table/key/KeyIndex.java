@@ -40,7 +40,13 @@ public final class KeyIndex {
         this(CheckedBuffer.wrapBuffer(content));
     }
 
-    KeyIndex(CheckedBuffer content, int @Nullable [] filePositions) {
+    /** Returns the index of some rows of a file, which have {@code keys} and the ascending {@code filePositions}. */
+    public static KeyIndex createSubset(KeyBatch keys, int[] filePositions) {
+        return new KeyIndex(
+                CheckedBuffer.wrapBuffer(ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(keys))), filePositions);
+    }
+
+    private KeyIndex(CheckedBuffer content, int @Nullable [] filePositions) {
         this.filePositions = filePositions;
         buffer = content;
         layout = KeyIndexLayout.readHeader(buffer.readRange(0, KeyIndexLayout.HEADER_BYTES));

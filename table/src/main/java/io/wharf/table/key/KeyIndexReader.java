@@ -4,7 +4,6 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.encoding.ByteRange;
-import io.wharf.table.encoding.CheckedBuffer;
 import io.wharf.table.encoding.RangeReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -84,9 +83,8 @@ public final class KeyIndexReader {
                 rows.stream().mapToLong(Row::code).toArray(),
                 layout.hasStrings() ? readStrings(rows) : null,
                 null);
-        return Optional.of(new KeyIndex(
-                CheckedBuffer.wrapBuffer(ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(keys))),
-                rows.stream().mapToInt(Row::position).toArray()));
+        return Optional.of(KeyIndex.createSubset(
+                keys, rows.stream().mapToInt(Row::position).toArray()));
     }
 
     /** A run is the entries from one fence to the next. */

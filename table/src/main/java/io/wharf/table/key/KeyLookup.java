@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -74,6 +75,11 @@ public final class KeyLookup {
     /** Returns the number of ranks: the keys without a NULL. */
     public int getRankCount() {
         return rankCount;
+    }
+
+    /** Returns the indexes of the keys that have the ranks in {@code [fromRank, toRank)}. */
+    public int[] listKeyIndexes(int fromRank, int toRank) {
+        return Arrays.copyOfRange(keyIndexes, fromRank, toRank);
     }
 
     /** Returns for each key the address at which it was found, or {@link #NOT_FOUND}. */
@@ -190,6 +196,20 @@ public final class KeyLookup {
                 return IntStream.range(fromRank, toRank).filter(KeyLookup.this::isPending);
             }
         };
+    }
+
+    /**
+     * Gives each pending key in {@code [fromRank, toRank)} the address of its row, if that is live, in a file in which each key is {@code
+     * firstKey} plus its position. The file has all of those keys.
+     */
+    public void findConsecutiveKeys(
+            int fromRank, int toRank, long firstKey, IntPredicate isDeleted, long firstAddress) {
+        for (int rank = fromRank; rank < toRank; rank++) {
+            int position = (int) (prefixHighs[rank] - firstKey);
+            if (isPending(rank) && !isDeleted.test(position)) {
+                setAddress(rank, firstAddress + position);
+            }
+        }
     }
 
     KeyBatch getKeys() {

@@ -65,6 +65,7 @@ public final class BaseFiles {
                         .setFile(entry.file.getDescriptor().toBuilder()
                                 .clearStatistics()
                                 .clearKeyIndex()
+                                .clearKeySlots()
                                 .clearIndexes())
                         .setColumnTypesIndex(Objects.requireNonNull(typeIndexes.get(types)))
                         .setReferenceCount(entry.referenceCount);

@@ -84,22 +84,6 @@ public final class EntryBuffer {
         return openCursor(IntArrays.reverse(Indexes.createRange(0, size())));
     }
 
-    /** Returns the number of keys below {@code key}, given that they were added in ascending order. */
-    int countKeysBelow(byte[] key) {
-        int low = 0;
-        int high = size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            int start = keyOffsets.getInt(middle);
-            if (Arrays.compareUnsigned(keyBytes, start, keyOffsets.getInt(middle + 1), key, 0, key.length) < 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
-    }
-
     /** Sorts keys that agree in their first {@code depth} bytes. No key is a prefix of another, so zeros can pad them. */
     private void sortRange(long[] words, int[] order, int fromIndex, int toIndex, int depth) {
         byte[] keys = keyBytes;

@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /** Encodes one leaf of a part, which {@link LeafCursor} reads. */
 final class LeafWriter {
-    static final int LEAF_BYTES = 16 << 10;
+    /** The size of each leaf but the last in a part without pages. */
+    static final int BLOCK_LEAF_BYTES = 16 << 10;
 
     /** Each entry at a multiple of this index depends on no earlier one. */
     static final int RESTART_INTERVAL = 32;
@@ -24,17 +25,23 @@ final class LeafWriter {
     /** The lengths, the row id and a restart offset. */
     private static final int MAX_ENTRY_OVERHEAD_BYTES = 5 + 10 + Short.BYTES;
 
-    private final ByteWriter entries = new ByteWriter(LEAF_BYTES);
+    private final int maxSizeBytes;
+    private final ByteWriter entries;
     private final IntArrayList restartOffsets = new IntArrayList();
     private final long[] previousIds = new long[1 << SPACE_BITS];
     private int entryCount;
+
+    LeafWriter(int maxSizeBytes) {
+        this.maxSizeBytes = maxSizeBytes;
+        entries = new ByteWriter(maxSizeBytes);
+    }
 
     /** Adds the entry of {@code source}, whose key has {@code commonLength} bytes of the previous one, unless the leaf is full. */
     boolean tryAddEntry(EntryCursor source, int commonLength) {
         boolean restarts = entryCount % RESTART_INTERVAL == 0;
         int sharedLength = restarts ? 0 : commonLength;
         int suffixLength = source.getKeyLength() - sharedLength;
-        if (getSizeBytes() + suffixLength + MAX_ENTRY_OVERHEAD_BYTES > LEAF_BYTES) {
+        if (getSizeBytes() + suffixLength + MAX_ENTRY_OVERHEAD_BYTES > maxSizeBytes) {
             return false;
         }
         if (restarts) {
@@ -61,13 +68,13 @@ final class LeafWriter {
         return Short.BYTES * (1 + restartOffsets.size()) + entries.getSize();
     }
 
-    /** Returns the leaf, padded with zeros to {@link #LEAF_BYTES}. */
+    /** Returns the leaf, padded with zeros to its maximum size. */
     byte[] finishLeaf() {
-        ByteBuffer leaf = ByteBuffer.allocate(LEAF_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        byte[] bytes = new byte[maxSizeBytes];
+        ByteBuffer leaf = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
         leaf.putShort((short) entryCount);
         restartOffsets.forEach((int offset) -> leaf.putShort((short) offset));
-        byte[] bytes = new byte[LEAF_BYTES];
-        leaf.put(entries.getContent()).get(0, bytes);
+        leaf.put(entries.getContent());
         return bytes;
     }
 }

@@ -2,7 +2,10 @@ package io.wharf.table.run;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.key.BloomFilter;
+import io.wharf.table.page.PageChecksums;
+import io.wharf.table.proto.IndexPart;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -14,13 +17,40 @@ public final class PartFilter {
 
     private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+    /** The filter of a part with pages is divided into pages of this many bytes after their checksums. The last may be shorter. */
+    static final int PAGE_CONTENT_BYTES = 16 * BloomFilter.BLOCK_BYTES;
+
+    private static final int PAGE_BYTES = PageChecksums.CHECKSUM_BYTES + PAGE_CONTENT_BYTES;
+
     private final ByteBuffer blocks;
 
-    /** Copies {@code content}. */
-    public PartFilter(ByteBuffer content) {
-        blocks = ByteBuffer.allocate(content.remaining())
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .put(content);
+    /** Copies {@code content}, which is the {@link #getStoredRange stored range} of the filter of {@code part}. */
+    public PartFilter(IndexPart part, ByteBuffer content) {
+        blocks = ByteBuffer.allocate(part.getFilterBytes()).order(ByteOrder.LITTLE_ENDIAN);
+        int checksumBytes = part.hasPages() ? PageChecksums.CHECKSUM_BYTES : 0;
+        for (int offset = content.position(); blocks.hasRemaining(); offset += checksumBytes + PAGE_CONTENT_BYTES) {
+            blocks.put(content.slice(offset + checksumBytes, Math.min(PAGE_CONTENT_BYTES, blocks.remaining())));
+        }
+    }
+
+    public static ByteRange getStoredRange(IndexPart part) {
+        int pageCount = part.hasPages() ? Math.ceilDiv(part.getFilterBytes(), PAGE_CONTENT_BYTES) : 0;
+        return new ByteRange(part.getFilterOffset(), part.getFilterBytes() + pageCount * PageChecksums.CHECKSUM_BYTES);
+    }
+
+    /** Returns the range of the page that decides on {@code keyHash}. {@code part} has pages. */
+    public static ByteRange getPageRange(IndexPart part, long keyHash) {
+        int pageIndex = BloomFilter.computeBlockOffset(keyHash, part.getFilterBytes()) / PAGE_CONTENT_BYTES;
+        long offset = part.getFilterOffset() + (long) pageIndex * PAGE_BYTES;
+        return ByteRange.createRange(
+                offset, Math.min(offset + PAGE_BYTES, getStoredRange(part).getEndOffset()));
+    }
+
+    /** Like {@link #mayContain(long)}, given the content of the page at {@link #getPageRange}. */
+    public static boolean mayContain(IndexPart part, ByteBuffer page, long keyHash) {
+        int offset = BloomFilter.computeBlockOffset(keyHash, part.getFilterBytes()) % PAGE_CONTENT_BYTES;
+        return BloomFilter.mayContain(
+                page.slice(page.position() + offset, BloomFilter.BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN), keyHash);
     }
 
     public int getSizeBytes() {

@@ -227,9 +227,14 @@ public final class SegmentTree {
 
     /** Searches, newest first, the segments whose first row id is in {@code [fromRowId, toRowId)}. */
     public void findKeys(KeyLookup lookup, long fromRowId, long toRowId) {
-        SegmentKeySearch search = new SegmentKeySearch(lookup);
-        findKeys(root, search, 0, lookup.getRankCount(), fromRowId, toRowId);
+        SegmentKeySearch search = new SegmentKeySearch(lookup, _ -> true);
+        searchKeys(search, fromRowId, toRowId);
         search.finishSearch();
+    }
+
+    /** Like {@link #findKeys}, but the caller finishes {@code search}. */
+    public void searchKeys(SegmentKeySearch search, long fromRowId, long toRowId) {
+        findKeys(root, search, 0, search.getLookup().getRankCount(), fromRowId, toRowId);
     }
 
     private static void findKeys(

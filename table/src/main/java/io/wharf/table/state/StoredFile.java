@@ -15,6 +15,8 @@ import io.wharf.table.cache.CachedObject;
 import io.wharf.table.cache.MappedIndexes;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.KeySlotSearch;
+import io.wharf.table.index.PrimaryKeyRuns;
 import io.wharf.table.index.RemoteKeyIndex;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.key.KeyBatch;
@@ -29,6 +31,7 @@ import io.wharf.table.partial.PartialFile;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.DataFileDescriptorOrBuilder;
 import io.wharf.table.proto.KeyIndexDescriptor;
+import io.wharf.table.proto.KeySlots;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.slot.SlotArrays;
 import java.lang.ref.SoftReference;
@@ -39,6 +42,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A data file with its row ids, as part of a table that has the given key columns. */
@@ -51,6 +55,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     private final List<ColumnDefinition> keyColumns;
 
     private final KeyRange keyRange;
+    private final boolean hasKeySlots;
 
     /** Several times the size of the descriptor, and not counted, so the collector may drop them. */
     private volatile @Nullable SoftReference<Map<Integer, ColumnStatistics>> statistics;
@@ -58,6 +63,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     private volatile @Nullable CachedObject keyIndexEntry;
     private volatile @Nullable RemoteKeyIndex remoteKeyIndex;
     private volatile @Nullable BaseFiles bases;
+    private volatile boolean wasSearched;
 
     public StoredFile(
             TableStorage storage, DataFileDescriptor descriptor, RowIdSet rowIds, List<ColumnDefinition> keyColumns) {
@@ -66,6 +72,7 @@ public final class StoredFile implements DataFile, SegmentRows {
         this.rowIds = rowIds;
         this.keyColumns = keyColumns;
         keyRange = getKeyRange(descriptor, keyColumns);
+        hasKeySlots = hasKeySlots(descriptor, keyColumns);
     }
 
     /** Returns a file that only serves as a base of partial rows. {@code statistics} is the decoded form of those of {@code descriptor}. */
@@ -78,20 +85,33 @@ public final class StoredFile implements DataFile, SegmentRows {
     }
 
     static KeyRange getKeyRange(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
-        if (!hasStoredKeyIndex(descriptor, keyColumns)) {
+        if (hasKeySlots(descriptor, keyColumns)) {
+            KeySlots slots = descriptor.getKeySlots();
+            return new KeyRange(slots.getLowerHigh(), slots.getLowerLow(), slots.getUpperHigh(), slots.getUpperLow());
+        } else if (!hasStoredKeyIndex(descriptor, keyColumns)) {
             return keyColumns.isEmpty() ? KeyRange.EMPTY : KeyRange.FULL;
         }
         KeyIndexDescriptor index = descriptor.getKeyIndex();
         return new KeyRange(index.getLowerHigh(), index.getLowerLow(), index.getUpperHigh(), index.getUpperLow());
     }
 
+    private static boolean hasStoredKeyIndex(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
+        return descriptor.hasKeyIndex()
+                && isCurrentKey(descriptor, descriptor.getKeyIndex().getColumnIdsList(), keyColumns);
+    }
+
+    private static boolean hasKeySlots(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
+        return descriptor.hasKeySlots()
+                && isCurrentKey(descriptor, descriptor.getKeySlots().getColumnIdsList(), keyColumns);
+    }
+
     /**
      * Returns false if the primary key was added, or widened to another encoding, after the file was written. Each node then
      * builds the index itself.
      */
-    private static boolean hasStoredKeyIndex(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
-        return descriptor.hasKeyIndex()
-                && descriptor.getKeyIndex().getColumnIdsList().equals(ColumnLists.listColumnIds(keyColumns))
+    private static boolean isCurrentKey(
+            DataFileDescriptor descriptor, List<Integer> indexedIds, List<ColumnDefinition> keyColumns) {
+        return indexedIds.equals(ColumnLists.listColumnIds(keyColumns))
                 && keyColumns.stream().noneMatch(column -> isWidenedFromLong(descriptor, column));
     }
 
@@ -146,14 +166,23 @@ public final class StoredFile implements DataFile, SegmentRows {
         return entry == null ? null : entry.findMappedIndex();
     }
 
-    /** Returns whether this node has blocks of the file or of its key index. */
+    /** Notes a search that leaves nothing in the block cache. */
+    public void markSearched() {
+        wasSearched = true;
+    }
+
+    /** Returns whether this node has blocks of the file or of its key index, or has searched its key slots. */
     public boolean isCached() {
-        return storage.getBlockCache().findObject(getObjectKey()) != null
+        return wasSearched
+                || storage.getBlockCache().findObject(getObjectKey()) != null
                 || storage.getBlockCache().findObject(getKeyIndexCacheKey()) != null;
     }
 
     /** Tables that share the file may give a column that it lacks different types and values. */
     private String getKeyIndexCacheKey() {
+        if (hasKeySlots) {
+            return getObjectKey() + "#keys";
+        }
         return hasStoredKeyIndex(descriptor, keyColumns)
                 ? descriptor.getKeyIndex().getObject().getKey()
                 : getObjectKey()
@@ -173,6 +202,40 @@ public final class StoredFile implements DataFile, SegmentRows {
     /** See {@link RemoteKeyIndex#tryStartLoad}. */
     public @Nullable Supplier<Optional<KeyIndex>> tryStartKeyIndexLoad(ProbeKeys keys, IntPredicate isDeleted) {
         return readsKeyIndexByRange() ? getRemoteKeyIndex().tryStartLoad(keys, isDeleted) : null;
+    }
+
+    /** Returns whether a key is found with {@link KeySlotSearch}. A whole key index is then computed from the key columns. */
+    public boolean hasKeySlots() {
+        return hasKeySlots;
+    }
+
+    /** Returns whether each key is the least one plus its position. */
+    public boolean hasConsecutiveKeys() {
+        return hasKeySlots && !descriptor.getKeySlots().hasSlots();
+    }
+
+    /** Returns about how much of the cache the result of {@link #loadKeyIndex()} takes. */
+    public long estimateKeyIndexBytes() {
+        return descriptor.hasKeyIndex()
+                ? descriptor.getKeyIndex().getObject().getSizeBytes()
+                : (long) getRowCount() * (hasDenseKeys() ? 8 : PrimaryKeyRuns.estimateIndexBytesPerRow(keyColumns));
+    }
+
+    /** Counts a search of the key slots for {@code keyCount} keys. Once such searches recur, the whole index is mapped if it fits. */
+    public void recordKeySlotRead(long keyCount) {
+        storage.getMappedIndexes()
+                .recordRead(
+                        MappedIndexes.Kind.KEY_INDEX,
+                        ObjectReference.newBuilder()
+                                .setKey(getKeyIndexCacheKey())
+                                .setSizeBytes(estimateKeyIndexBytes())
+                                .build(),
+                        RemoteKeyIndex.estimateReadBytes(keyCount),
+                        this::loadKeyIndex);
+    }
+
+    public List<ColumnDefinition> getKeyColumns() {
+        return keyColumns;
     }
 
     public boolean hasKeyColumns() {
@@ -229,7 +292,8 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     /** Returns the size of the slots, with which the file starts. */
     public static long countSlotBytes(DataFileDescriptorOrBuilder descriptor) {
-        return SlotArrays.getSizeBytes(descriptor.getRowSlots().getSlots());
+        return SlotArrays.getSizeBytes(descriptor.getRowSlots().getSlots())
+                + SlotArrays.getSizeBytes(descriptor.getKeySlots().getSlots());
     }
 
     @Override
@@ -343,6 +407,9 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     /** Returns an index that has at least the live rows with one of {@code keys}. It may be absent if there are none. */
     public Optional<KeyIndex> loadKeyIndex(ProbeKeys keys, IntPredicate isDeleted) {
+        if (hasKeySlots && KeySlotSearch.isCheaperThanWholeIndex(this, keys.countKeys())) {
+            return KeySlotSearch.loadEntries(this, keys, isDeleted);
+        }
         return readsKeyIndexByRange() ? getRemoteKeyIndex().loadEntries(keys, isDeleted) : Optional.of(loadKeyIndex());
     }
 
@@ -354,7 +421,10 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     /** Loads the key index if it fits beside those in use, and otherwise its Bloom filter if that does. Returns whether either did. */
     public boolean warmKeyIndex() {
-        long sizeBytes = descriptor.getKeyIndex().getObject().getSizeBytes();
+        if (hasConsecutiveKeys()) {
+            return true;
+        }
+        long sizeBytes = estimateKeyIndexBytes();
         if (storage.getMappedIndexes()
                 .admitMapping(MappedIndexes.Kind.KEY_INDEX, getKeyIndexCacheKey(), sizeBytes, sizeBytes)) {
             var _ = loadKeyIndex();
@@ -379,6 +449,11 @@ public final class StoredFile implements DataFile, SegmentRows {
     }
 
     private ByteBuffer computeKeyIndex() {
+        if (hasConsecutiveKeys()) {
+            return ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(
+                    KeyBatch.wrapCodes(LongStream.rangeClosed(keyRange.lowerHigh(), keyRange.upperHigh())
+                            .toArray())));
+        }
         RowBatch keys = RowBatch.concatenate(
                 ColumnLists.listColumnTypes(keyColumns), readColumns(keyColumns).readAllBatches());
         return ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(keys)));

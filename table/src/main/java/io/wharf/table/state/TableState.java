@@ -14,11 +14,8 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowIdSet;
-import io.wharf.table.index.PrimaryKeyRuns;
-import io.wharf.table.index.StoredIndex;
+import io.wharf.table.index.PrimaryKeySearch;
 import io.wharf.table.index.TableIndexes;
-import io.wharf.table.key.KeyBatch;
-import io.wharf.table.key.KeyLookup;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.projection.state.TableProjections;
 import io.wharf.table.proto.DataFileDescriptor;
@@ -155,21 +152,7 @@ public final class TableState implements TableSnapshot {
 
     @Override
     public long[] findKeys(RowBatch keys) {
-        StoredIndex index = PrimaryKeyRuns.findSearchedIndex(this);
-        return index == null ? searchSegments(KeyBatch.encodeKeys(keys)) : PrimaryKeyRuns.findKeys(this, index, keys);
-    }
-
-    private long[] searchSegments(KeyBatch keys) {
-        KeyLookup lookup = new KeyLookup(keys);
-        // The spaces are searched from the most to the least recently written, where hot keys are.
-        if (counters.nextStagedId() != RowIdSpace.STAGED.firstId) {
-            segments.findKeys(lookup, RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId);
-        }
-        segments.findKeys(lookup, RowIdSpace.UPDATED.firstId, RowIdSpace.UPDATED.endId);
-        segments.findKeys(lookup, RowIdSpace.PARTIAL.firstId, RowIdSpace.PARTIAL.endId);
-        segments.findKeys(lookup, RowIdSpace.INLINE.firstId, RowIdSpace.INLINE.endId);
-        segments.findKeys(lookup, RowIdSpace.BULK.firstId, RowIdSpace.BULK.endId);
-        return lookup.getAddresses();
+        return PrimaryKeySearch.findKeys(this, keys);
     }
 
     public TableSegment getSegmentOfAddress(long rowAddress) {

@@ -87,7 +87,7 @@ final class ConstraintChecks {
                 table, unchecked.stream().mapToLong(TableSegment::getRowCount).sum());
         List<TableSegment> others = index == null
                 ? table.getTree().listSegments(0, Long.MAX_VALUE, range)
-                : index.listUncoveredSegments(table.getTree());
+                : index.listUncoveredSegments(table.getTree(), range);
         others.removeAll(new HashSet<>(unchecked));
         Optional<Duplicate> duplicate = findDuplicateKey(storage, unchecked, others);
         if (index == null || duplicate.isPresent()) {

@@ -1,7 +1,5 @@
 package io.wharf.table.write;
 
-import com.google.common.collect.Lists;
-import com.google.common.io.CountingOutputStream;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.FutureResults;
@@ -33,14 +31,11 @@ import io.wharf.table.partial.SliceSizer;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
-import io.wharf.table.slot.RowSlotEncoder;
-import io.wharf.table.slot.SlotArrays;
-import io.wharf.table.slot.SlotContents;
 import io.wharf.table.state.FileStatisticsEncoding;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
-import java.io.IOException;
+import io.wharf.table.write.FileSlots.SlotWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,14 +56,6 @@ final class DataFileWriter implements AutoCloseable {
     private static final long MAX_PARTIAL_ROW_BYTES = 8L << 20;
 
     static final int COMPLETED_BATCH_ROW_COUNT = 1024;
-
-    /** With the default limit of rows in a file, one gets row slots from 1 MB of values. */
-    private static final int MIN_SLOTTED_BYTES_PER_FILE_ROW = 1;
-
-    /** Writes encoded slots, and adds them to the descriptor of their file. */
-    private interface SlotWriter {
-        void writeSlots(CountingOutputStream output, DataFileDescriptor.Builder descriptor) throws IOException;
-    }
 
     private final UploadScope scope;
     private final TableStorage storage;
@@ -312,12 +299,18 @@ final class DataFileWriter implements AutoCloseable {
         List<RowBatch> batches = content.tableBatches();
         int rowCount = batches.stream().mapToInt(RowBatch::rowCount).sum();
         // The key index is the longest single step, so it starts first.
-        CompletableFuture<Optional<KeyIndexDescriptor>> indexing = submitStep(() -> writeKeyIndex(batches));
+        boolean allowsSlots = storage.getClusterFormat().allowsFeature(FormatFeature.ROW_SLOTS);
+        CompletableFuture<Optional<KeyIndexDescriptor>> indexing = allowsSlots
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : submitStep(() -> writeKeyIndex(batches));
+        CompletableFuture<SlotWriter> slots = allowsSlots
+                ? FileSlots.startEncoding(storage, table, content, this::submitStep)
+                : CompletableFuture.completedFuture(SlotWriter.NONE);
         CompletableFuture<DataFileDescriptor.Builder> encoding = submitStep(() -> new ParquetWriter(
                         ParquetFileCache.listColumnNames(content.columns()),
                         ColumnLists.listColumnTypes(content.columns()),
                         content.batches()))
-                .thenCompose(writer -> writeFile(writer, content));
+                .thenCompose(writer -> writeFile(writer, content, slots));
         for (IndexLayout layout : writesRuns ? IndexLayout.listLayouts(table) : List.<IndexLayout>of()) {
             if (!layout.isPrimaryKey() && layout.isStorable()) {
                 encoding = encoding.thenCombine(
@@ -360,7 +353,8 @@ final class DataFileWriter implements AutoCloseable {
     }
 
     /** Row groups are encoded in parallel, so that a statement does not wait for one worker to encode its last file. */
-    private CompletableFuture<DataFileDescriptor.Builder> writeFile(ParquetWriter writer, FileContent content) {
+    private CompletableFuture<DataFileDescriptor.Builder> writeFile(
+            ParquetWriter writer, FileContent content, CompletableFuture<SlotWriter> slots) {
         List<RowBatch> batches = content.batches();
         long chunkBytes = IntStream.range(0, content.columns().size())
                         .mapToLong(content::measureColumn)
@@ -372,15 +366,15 @@ final class DataFileWriter implements AutoCloseable {
                         () -> storage.getEncodingMemory().runTask(2 * chunkBytes, () -> writer.encodeRowGroup(index))))
                 .toList();
         return CompletableFuture.allOf(encodings.toArray(CompletableFuture<?>[]::new))
-                .thenCombine(startRowSlots(content), (_, rowSlots) -> rowSlots)
-                .thenCompose(rowSlots -> storage.getTransferWorkers().submitTask(() -> {
+                .thenCompose(_ -> slots)
+                .thenCompose(slotWriter -> storage.getTransferWorkers().submitTask(() -> {
                     List<EncodedRowGroup> rowGroups =
                             encodings.stream().map(CompletableFuture::join).toList();
                     DataFileDescriptor.Builder descriptor = DataFileDescriptor.newBuilder();
                     ObjectReference object = uploadObject(
                             "parquet",
                             file -> writer.writeFile(
-                                    file, output -> rowSlots.writeSlots(output, descriptor), rowGroups));
+                                    file, output -> slotWriter.writeSlots(output, descriptor), rowGroups));
                     // Scans never read the slots, and lookups use the columns while those are cached.
                     storage.getBlockCache().evictPrefix(object, StoredFile.countSlotBytes(descriptor));
                     return (content.bases() == null ? descriptor : descriptor.setBases(content.bases()))
@@ -399,25 +393,6 @@ final class DataFileWriter implements AutoCloseable {
                                             .toList(),
                                     writer::findShortDecimalType));
                 }));
-    }
-
-    /** Only a table with a key or an index has lookups. A small file is read whole, or soon merged. */
-    private CompletableFuture<SlotWriter> startRowSlots(FileContent content) {
-        if (!storage.getClusterFormat().allowsFeature(FormatFeature.ROW_SLOTS)
-                || (table.primaryKey().isEmpty() && table.indexes().isEmpty())
-                || content.batches().stream().mapToLong(RowBatch::getSizeBytes).sum()
-                        < (long) storage.getOptions().fileRowCount() * MIN_SLOTTED_BYTES_PER_FILE_ROW) {
-            return CompletableFuture.completedFuture((_, _) -> {});
-        }
-        return submitStep(() -> new RowSlotEncoder(content.columns(), content.batches()))
-                .thenCompose(encoder -> {
-                    List<CompletableFuture<SlotContents>> groups = IntStream.range(0, encoder.getGroupCount())
-                            .mapToObj(index -> submitStep(() -> encoder.encodeGroup(index)))
-                            .toList();
-                    return CompletableFuture.allOf(groups.toArray(CompletableFuture<?>[]::new))
-                            .thenApply(_ -> (output, descriptor) -> descriptor.setRowSlots(encoder.describeSlots(
-                                    SlotArrays.writeSlots(Lists.transform(groups, CompletableFuture::join), output))));
-                });
     }
 
     private ObjectReference uploadObject(String extension, TableStorage.ContentWriter writer) {

@@ -9,7 +9,7 @@ import io.wharf.data.Values;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.RowIdSpace;
-import io.wharf.table.encoding.ByteRange;
+import io.wharf.table.page.PageChecksums;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -28,7 +28,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RunFormatTest {
     private static final Map<SqlType, Function<Random, Object>> GENERATORS = Map.of(
@@ -85,35 +85,44 @@ class RunFormatTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 5000, Integer.MAX_VALUE})
-    void findsTheEntriesOfEachSpanInItsLeaves(int valueCount) throws IOException {
+    @CsvSource({"3, false", "5000, false", "2147483647, false", "3, true", "5000, true", "2147483647, true"})
+    void findsTheEntriesOfEachSpanInItsLeaves(int valueCount, boolean isPaged) throws IOException {
         Random random = new Random(valueCount);
         EntryBuffer entries = new EntryBuffer();
         NavigableMap<Integer, List<Long>> rowIdsByValue = new TreeMap<>();
-        for (int index = 0; index < 60_000; index++) {
+        int entryCount = isPaged ? 300_000 : 60_000;
+        for (int index = 0; index < entryCount; index++) {
             int value = random.nextInt(valueCount);
-            long rowId = index / 20_000 * RowIdSpace.UPDATED.firstId + index;
+            long rowId = index / (entryCount / 3) * RowIdSpace.UPDATED.firstId + index;
             entries.addEntry(encodeKey(value), encodeKey(value).length, rowId);
             rowIdsByValue.computeIfAbsent(value, _ -> new ArrayList<>()).add(rowId + 7);
         }
         EntryCursor sorted = entries.sortEntries();
         assertThat(sorted.advanceEntry()).isTrue();
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        int directoryBytes = new PartWriter(sorted, Long.MAX_VALUE, Long.MAX_VALUE, null).writePart(output);
+        PartWriter writer = new PartWriter(sorted, Long.MAX_VALUE, Long.MAX_VALUE, null, isPaged);
+        int footerBytes = writer.writePart(output);
         ByteBuffer part = ByteBuffer.wrap(output.toByteArray());
-        PartDirectory directory = new PartDirectory(part.slice(part.capacity() - directoryBytes, directoryBytes));
-        assertThat(directory.getLeafCount()).isGreaterThan(5);
+        PartDirectory root = isPaged
+                ? PartDirectory.parseDirectory(
+                        writer.getDescriptor().getPages().getRoot().asReadOnlyByteBuffer())
+                : PartDirectory.parseFooter(part.slice(part.capacity() - footerBytes, footerBytes));
+        assertThat(root.getChildCount()).isGreaterThan(isPaged ? 1 : 5);
         List<Integer> values = List.copyOf(rowIdsByValue.keySet());
         for (int count = 0; count < Math.min(3 * values.size(), 20_000); count++) {
             int first = values.get(random.nextInt(values.size()));
             int last = first + random.nextInt(2);
             KeySpan span = KeySpan.createForPrefixes(encodeKey(first), encodeKey(last));
             List<Long> rowIds = new ArrayList<>();
-            for (int leafIndex = directory.findFirstLeaf(span);
-                    leafIndex <= directory.findLastLeaf(span);
-                    leafIndex++) {
-                ByteRange range = directory.getLeafRange(leafIndex);
-                LeafCursor leaf = new LeafCursor(part.slice((int) range.offset(), range.length()), 7);
+            List<ByteBuffer> leaves = isPaged
+                    ? selectChildren(part, root, span).stream()
+                            .map(page -> PartDirectory.parseDirectory(PageChecksums.sliceContent(page)))
+                            .flatMap(section -> selectChildren(part, section, span).stream())
+                            .map(PageChecksums::sliceContent)
+                            .toList()
+                    : selectChildren(part, root, span);
+            for (ByteBuffer content : leaves) {
+                LeafCursor leaf = new LeafCursor(content, 7);
                 for (leaf.seekSpan(span); leaf.advanceEntry(); ) {
                     rowIds.add(leaf.getRowId());
                 }
@@ -123,6 +132,13 @@ class RunFormatTest {
                             .flatMap(List::stream)
                             .toList());
         }
+    }
+
+    private static List<ByteBuffer> selectChildren(ByteBuffer part, PartDirectory directory, KeySpan span) {
+        return IntStream.rangeClosed(directory.findFirstChild(span), directory.findLastChild(span))
+                .mapToObj(directory::getChildRange)
+                .map(range -> part.slice((int) range.offset(), range.length()))
+                .toList();
     }
 
     private static byte[] encodeKey(int value) {

@@ -72,7 +72,7 @@ class PartAssemblerTest {
             String leasePrefix = TestDatabase.PREFIX + "data/%020d-".formatted(database.head.getVersion());
 
             assertThat(Changes.listObjects(database.commitWorkspace(assembler.finishWrite())))
-                    .hasSize(4)
+                    .hasSize(2)
                     .allMatch(object -> object.getKey().startsWith(leasePrefix));
             assertThat(database.scanTable(database.head).values())
                     .extracting(List::getFirst)

@@ -186,7 +186,7 @@ class TableWriterTest {
         TransactionChanges changes = database.commitWorkspace(workspace);
         assertThat(changes.getSerializedSize()).isLessThan(1000);
         assertThat(Changes.listObjects(changes))
-                .hasSize(3)
+                .hasSize(2)
                 .allMatch(object -> object.getKey().startsWith(TestDatabase.PREFIX + "data/00000000000000000002-"));
         assertThat(database.scanTable(database.head)).hasSize(25_000);
     }

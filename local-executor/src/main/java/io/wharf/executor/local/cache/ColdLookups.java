@@ -12,6 +12,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.cache.ObjectTrailer;
+import io.wharf.table.page.PageBatch;
 import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.slot.SlotBatch;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ final class ColdLookups {
         AllocationBudget.chargeBytes(Long.BYTES * valueCount, Ints.saturatedCast(valueCount));
         List<TableCache.SegmentRows> result = new ArrayList<>(found);
         if (!slottedIndexes.isEmpty()) {
-            long reservedBytes = Math.min(2L * SlotBatch.MAX_WINDOW_BYTES, slottedRowCount * TYPICAL_SLOT_BYTES);
+            long reservedBytes = Math.min(2L * PageBatch.MAX_WINDOW_BYTES, slottedRowCount * TYPICAL_SLOT_BYTES);
             var _ = cancellation.runWithCancellableWaits(() -> STARTED_READS.runTask(reservedBytes, () -> {
                 readSlots(result, slottedIndexes, demand, columns);
                 return result;
