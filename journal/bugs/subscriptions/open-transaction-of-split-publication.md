@@ -26,10 +26,13 @@ Stopping at each transaction that spans the creation and the drop was rejected: 
   Accepting any one change was tried first, and lost rows if the successors divided the table by row filters (`stopsAtATransactionOfWhichADroppedSuccessorSendsOnlySomeRows`).
   If no successor's row filter admits a change, the subscription stops needlessly.
 
-**Not reproduced:** By reading, the check misses two schemas that exchange their names, two tables whose names are exchanged by a transaction with an older id,
-and a name that contains a colon followed by a space.
+Two further variants were first suspected from the code, and then lost rows in tests. A name with a colon and a space ended the header early, so quoted names are now parsed.
+After two schemas had exchanged their names, the header matched the other schema's table. A name is now also unidentified if its schema's row is not older than the transaction.
+
+**Not reproduced:** By reading, the check misses names that a transaction with an older id exchanges. The catalog has that transaction's id, but not the order of the commits.
+Distrusting every name that changed after the slot's `catalog_xmin` would cover it, but that value lags, so recently created tables would stop subscriptions needlessly. It was not tried.
 
 **Cost:** Before PostgreSQL 18, each such transaction needs one more temporary copy of the slot, and two more probes if the stream has an absent publication.
 
 **Test:** `Postgres17SubscriptionTest.stopsAtATransactionThatIsOlderThanOneOfTwoSuccessors`, `appliesATransactionThatWritesNoTableOfTheYoungerSuccessor` and `appliesAllRowsOrStopsAtARandomSplitOrMerge`.
-For the variants, `stopsAtATransactionWhoseTableWasRenamedSince`, `appliesATransactionThatWritesNoRenamedTable`, `appliesATransactionOnlyIfTheDroppedOlderSuccessorHadItsTable` and `appliesATransactionOfADroppedIntermediatePublication`.
+For the variants, `stopsAtATransactionWhoseTableHadAColonInItsName`, `stopsAtATransactionWhoseSchemasHaveExchangedTheirNames`, `stopsAtATransactionWhoseTableWasRenamedSince`, `appliesATransactionThatWritesNoRenamedTable`, `appliesATransactionOnlyIfTheDroppedOlderSuccessorHadItsTable` and `appliesATransactionOfADroppedIntermediatePublication`.

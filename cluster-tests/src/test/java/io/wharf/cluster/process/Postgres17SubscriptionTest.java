@@ -176,6 +176,32 @@ class Postgres17SubscriptionTest extends PublicationSwitchTest {
         awaitSameRows("TABLE markers");
     }
 
+    @Test
+    void stopsAtATransactionWhoseTableHadAColonInItsName() throws SQLException {
+        String name = "\"orders: open\"";
+        executeOnSource("ALTER TABLE orders RENAME TO " + name);
+        commitTransactionAcrossSplit("markers", name, name);
+        executeOnSource("ALTER TABLE " + name + " RENAME TO orders");
+        switchToSuccessors("second, third");
+
+        assertStopAtOrders();
+    }
+
+    @Test
+    void stopsAtATransactionWhoseSchemasHaveExchangedTheirNames() throws SQLException {
+        executeOnSource("""
+                ALTER SCHEMA public RENAME TO staging; CREATE SCHEMA public; ALTER TABLE staging.markers SET SCHEMA public;
+                CREATE SCHEMA unused; CREATE TABLE unused.orders (id int); CREATE TABLE staging.audit (id int);
+                CREATE TABLE unused.audit (id int)""");
+        commitTransactionAcrossSplit("staging.audit", "staging.orders", "staging.orders");
+        executeOnSource("""
+                ALTER TABLE markers SET SCHEMA staging; ALTER SCHEMA public RENAME TO former;
+                ALTER SCHEMA staging RENAME TO public; ALTER SCHEMA unused RENAME TO staging""");
+        switchToSuccessors("second, third");
+
+        assertStopAtOrders();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"", "CREATE TABLE renamed (id int)"})
     void stopsAtATransactionWhoseTableWasRenamedSince(String laterSql) throws SQLException {

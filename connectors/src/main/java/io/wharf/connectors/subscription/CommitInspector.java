@@ -77,7 +77,7 @@ record CommitInspector(Publisher publisher) {
      * Returns, once for each change, those of {@code tableOids} that the transactions between {@code startPosition} and {@code endPosition} have changed at or after
      * {@code changePosition}, also through a partition. The plugin identifies a table by its name at the change. If a name may now
      * belong to no table or to another one, the result also has each table that may have been renamed since the position of the slot.
-     * Renaming a table rewrites its row of pg_type, which most other alterations do not.
+     * Renaming a table rewrites its row of pg_type, which most other alterations do not. A header ends at the first colon outside quotes.
      */
     Multiset<Integer> countChangedOids(
             List<Integer> tableOids, long startPosition, long endPosition, long changePosition) throws SQLException {
@@ -86,14 +86,17 @@ record CommitInspector(Publisher publisher) {
         List<List<String>> rows = publisher.runSql(
                 """
                 WITH headers (header, id_age, change_count) AS MATERIALIZED (
-                    SELECT convert_from(substr(data, 1, position(': ' IN data)), getdatabaseencoding()), age(xid), count(*)
-                    FROM pg_logical_slot_peek_binary_changes(?, ?, NULL) WHERE lsn >= ?::pg_lsn AND substr(data, 1, 6) = 'table ' GROUP BY 1, 2),
+                    SELECT CASE WHEN position('"' IN prefix) = 0 THEN convert_from(prefix, getdatabaseencoding())
+                        ELSE substring(convert_from(data, getdatabaseencoding()) FROM '^(?:"[^"]*"|[^":])*:') END, age(xid), count(*)
+                    FROM pg_logical_slot_peek_binary_changes(?, ?, NULL), substr(data, 1, position(': ' IN data)) prefix
+                    WHERE lsn >= ?::pg_lsn AND substr(data, 1, 6) = 'table ' GROUP BY 1, 2),
                 tables AS MATERIALIZED (
                     SELECT typrelid, format(' %I.%I', nspname, relname) AS table_name, age(t.xmin) AS name_age, age(n.xmin) AS schema_age
                     FROM pg_class c JOIN pg_type t ON t.oid = reltype JOIN pg_namespace n ON n.oid = relnamespace),
                 unidentified AS MATERIALIZED (
                     SELECT FROM headers, regexp_matches(header, '( (?:"[^"]*"|[^ ",:])+)[,:]', 'g') parts
-                    WHERE NOT EXISTS (SELECT FROM tables WHERE table_name = parts[1] COLLATE "C" AND name_age NOT BETWEEN 0 AND id_age))
+                    WHERE NOT EXISTS (SELECT FROM tables WHERE table_name = parts[1] COLLATE "C"
+                        AND name_age NOT BETWEEN 0 AND id_age AND schema_age NOT BETWEEN 0 AND id_age))
                 SELECT id, sum(change_count) FROM unnest(?::oid[]) id, LATERAL (SELECT id UNION SELECT relid::oid FROM pg_partition_tree(id)) tree (member_id)
                 JOIN tables ON typrelid = member_id JOIN pg_replication_slots ON slot_name = ?, headers
                 WHERE strpos(header, table_name || ':') > 0 OR strpos(header, table_name || ',') > 0
