@@ -16,4 +16,7 @@
 | PostgreSQL refuses a statement whose result is valid, because it goes row by row | Accepted. If all actions cascade, the test checks that each child keeps its parent |
 | Different actions reach one column or one composite key, so PostgreSQL's result depends on the order of the rows | Documented, and no longer generated |
 
+**Remaining.** After that, 1 of 3,200 statements differed (seed 295): a child has two foreign keys to one composite key, with a shared column that stands for different columns of the parent.
+The cascade through one separates it from the parent of the other, so the statement is 23503. PostgreSQL's order of the rows happened to avoid that. No result had a wrong row.
+
 **Test.** `UpdateCascadeTest`, `ForeignKeyGraphTest`.
