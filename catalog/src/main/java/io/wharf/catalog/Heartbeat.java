@@ -26,9 +26,11 @@ public record Heartbeat(
         Map<String, Long> ownedVersions,
         int supportedFormatVersion,
         long responseDelayNanos,
-        Map<String, Long> ownedLoads) {
+        Map<String, Long> ownedLoads,
+NodeCondition condition) {
     public Heartbeat {
         supportedFormatVersion = Math.max(supportedFormatVersion, ClusterFormat.INITIAL_VERSION);
         ownedLoads = Objects.requireNonNullElse(ownedLoads, Map.of());
+condition = Objects.requireNonNullElse(condition, NodeCondition.UNKNOWN);
     }
 }

@@ -112,7 +112,7 @@ class FormatUpgradeTest {
                 .get(nodeId)
                 .incarnation();
         catalog.writeHeartbeat(
-                nodeId, new Heartbeat(incarnation, 1, 0, 0, 0, Map.of(), supportedFormatVersion, 0, Map.of()));
+                nodeId, new Heartbeat(incarnation, 1, 0, 0, 0, Map.of(), supportedFormatVersion, 0, Map.of(), NodeCondition.UNKNOWN));
     }
 
     private String readText(String key) {

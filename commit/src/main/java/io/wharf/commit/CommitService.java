@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import io.wharf.catalog.NodeCondition;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -195,6 +196,20 @@ public final class CommitService implements AutoCloseable {
     /** Hands this node's databases to its watchers, and takes no more. Its sessions continue to commit, at the new owners. */
     public void handOverDatabases() {
         leaseTransfers.handOverLeases();
+    }
+
+    /** Undoes the refusal of {@link #handOverDatabases}. */
+    public void resumeTakingDatabases() {
+        leaseTransfers.resumeTakingLeases();
+    }
+
+    public NodeCondition getCondition() {
+        return tasks.getCondition();
+    }
+
+    /** The next heartbeat publishes {@code condition}. */
+    public void setCondition(NodeCondition condition) {
+        tasks.setCondition(condition);
     }
 
     /** Returns the number of databases that this node has loaded as the standby of their owner. */

@@ -1,5 +1,6 @@
 package io.wharf.commit;
 
+import io.wharf.catalog.NodeCondition;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeRecord;
@@ -28,6 +29,7 @@ final class NodeTasks implements AutoCloseable {
     private final NodeServices node;
     private final ScheduledExecutorService scheduler;
     private final AtomicLong heartbeatSequence = new AtomicLong();
+private volatile NodeCondition condition = NodeCondition.UNKNOWN;
 
     NodeTasks(NodeServices node) {
         this.node = node;
@@ -74,6 +76,14 @@ final class NodeTasks implements AutoCloseable {
         });
     }
 
+    NodeCondition getCondition() {
+return condition;
+}
+
+void setCondition(NodeCondition newCondition) {
+condition = newCondition;
+}
+
     void writeHeartbeat() {
         NodeRecord self = node.membership().getNode();
         node.membership()
@@ -86,7 +96,7 @@ final class NodeTasks implements AutoCloseable {
                         node.owners().getOwnedVersions(),
                         ClusterFormat.LATEST_VERSION,
                         node.membership().getResponseDelay().getDelayNanos(),
-                        node.owners().measureLoads()));
+                        node.owners().measureLoads(), condition));
     }
 
     /** Stops the tasks, and waits briefly so that none registers the node again after its shutdown. */

@@ -10,6 +10,8 @@ public enum FormatFeature {
 
     BACKUP_OBJECT_LISTS(7, "listing the objects of a backup outside its manifest"),
 
+    SLOW_STATE(7, "the node state slow"),
+
     PAGE_READS(7, "reading pages of several objects in one request"),
 
     MEMBERSHIP_TIMES(7, "the start times of role memberships"),

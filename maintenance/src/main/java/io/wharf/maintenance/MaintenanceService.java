@@ -1,5 +1,6 @@
 package io.wharf.maintenance;
 
+import io.wharf.catalog.NodeCondition;
 import com.google.common.base.Suppliers;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeAddress;
@@ -41,6 +42,9 @@ public final class MaintenanceService implements AutoCloseable {
     private static final long MIN_COLLECTION_INTERVAL_SECONDS = 1;
     private static final long MAX_COLLECTION_INTERVAL_SECONDS = 10;
 
+    /** A slow node gives up its databases at this fraction of the unflushed bytes at which their owners refuse writes. */
+    private static final int BACKLOG_DIVISOR = 3;
+
     private final CommitService commitService;
     private final NodeChooser nodeChooser;
     private final RewriteFailures failures;
@@ -49,6 +53,8 @@ public final class MaintenanceService implements AutoCloseable {
     private final Supplier<Map<String, Long>> latestVersions;
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
             5, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
+
+    private volatile boolean isTooSlow;
 
     // Guarded by this.
     private FailingNodes failingNodes = FailingNodes.EMPTY;
@@ -122,13 +128,22 @@ public final class MaintenanceService implements AutoCloseable {
         if (listLiveDatabases().stream().anyMatch(database -> commitService.isOverHeapLimit(database.id()))) {
             failures.recordHeapFailure();
         }
+        // The backlog moves with the databases, so only a recovery ends this.
+        isTooSlow = commitService.getCondition() == NodeCondition.SLOW && (isTooSlow || hasFlushBacklog());
         try {
             setFailingNodes(FailingNodes.exchangeState(
-                    commitService.getEnvironment().store(), commitService.getNode(), failures.isFailing()));
+                    commitService.getEnvironment().store(), commitService.getNode(), failures.isFailing() || isTooSlow));
         } catch (StoreUnavailableException exception) {
             failures.clearCommitFailures();
             throw exception;
         }
+    }
+
+    private boolean hasFlushBacklog() {
+        long maxTailBytes = commitService.getEnvironment().options().maxTailBytes();
+        return listLiveDatabases().stream()
+                .flatMap(database -> commitService.findFollowedState(database.id()).stream())
+                .anyMatch(state -> state.getTailBytes() > maxTailBytes / BACKLOG_DIVISOR);
     }
 
     private synchronized void setFailingNodes(FailingNodes nodes) {

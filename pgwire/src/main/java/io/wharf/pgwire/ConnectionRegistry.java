@@ -21,9 +21,12 @@ final class ConnectionRegistry {
     /** Sessions end at about this interval, so that their logins do not overload the remaining nodes. */
     private static final Duration DRAIN_INTERVAL = Duration.ofMillis(2);
 
+    private static final Duration MAX_REFUSAL_DRAIN_DURATION = Duration.ofSeconds(1);
+
     private record Drain(long startNanos, int durationMillis) {}
 
     private volatile @Nullable Drain drain;
+    private volatile boolean refusesSessions;
     private final Map<Integer, ClientConnection> connections = new ConcurrentHashMap<>();
 
     private final ProtocolOptions options;
@@ -62,8 +65,12 @@ final class ConnectionRegistry {
         connections.remove(processId);
     }
 
-    /** Throws 53300 if the node has its maximum number of sessions. */
+    /** Throws 53300 if the node has its maximum number of sessions, and 57P03 while it refuses all. */
     void acquireSessionPermit() {
+        if (refusesSessions) {
+            throw new WharfException(SqlState.CANNOT_CONNECT_NOW, "this node's machine is short of CPU")
+                    .withHint("Connect to another node of the group.");
+        }
         if (!sessionPermits.tryAcquire()) {
             throw createLimitError("connections", options.maxConnectionCount());
         }
@@ -87,6 +94,15 @@ final class ConnectionRegistry {
         Duration duration = Comparators.min(DRAIN_INTERVAL.multipliedBy(getSessionCount()), maxDuration);
         drain = new Drain(System.nanoTime(), (int) duration.toMillis());
         return duration;
+    }
+
+    void setRefusingSessions(boolean refuses) {
+        refusesSessions = refuses;
+        if (refuses) {
+            var _ = startDrain(MAX_REFUSAL_DRAIN_DURATION);
+        } else {
+            drain = null;
+        }
     }
 
     /** {@code randomKey} is a random number that is constant for the connection. */

@@ -99,6 +99,11 @@ public final class ProtocolServer implements AutoCloseable {
         closeTimeout = IDLE_CLIENT_TIMEOUT;
     }
 
+    /** While it refuses, a login gets 57P03, and each session ends with 57P01 before its next transaction. */
+    public void setRefusingSessions(boolean refuses) {
+        registry.setRefusingSessions(refuses);
+    }
+
     /** Stops accepting, and disconnects each client with 57P01 after its current request. Slow requests are cancelled. */
     @Override
     public void close() throws IOException {

@@ -419,6 +419,20 @@ class ProtocolServerTest {
     }
 
     @Test
+    void refusesSessionsBetweenTransactionsUntilItAcceptsThemAgain() throws IOException {
+        RawClient client = openSession();
+        client.addMessage('Q', "begin").exchangeMessages();
+        server.setRefusingSessions(true);
+        assertThat(connectClient().logIn("admin", ScriptedService.PASSWORD, "")).endsWith("E 57P03", "closed");
+        assertThat(client.addMessage('Q', "commit").exchangeMessages()).endsWith("Z I");
+        await().untilAsserted(() -> assertThat(client.addMessage('Q', "count 1").exchangeMessages())
+                .containsExactly("E 57P01", "closed"));
+
+        server.setRefusingSessions(false);
+        assertThat(openSession().addMessage('Q', "count 1").exchangeMessages()).endsWith("Z I");
+    }
+
+    @Test
     void disconnectsAClientThatNeverLogsIn() throws IOException {
         restartServer(new ProtocolOptions(ADDRESS, 1, 1, SHORT_TIMEOUT, LONG_TIMEOUT, null, Long.MAX_VALUE));
         assertThat(connectClient().readResponse()).isEqualTo("closed");

@@ -1,5 +1,6 @@
 package io.wharf.cluster.inprocess;
 
+import io.wharf.catalog.NodeCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,7 +55,7 @@ class NodeStartTest extends InProcessCluster {
                 .registerNode(new NodeAddress("earlier-0", "earlier", "127.0.0.1", 0, 0)));
         AtomicLong sequence = new AtomicLong();
         Runnable renewLeases = () -> catalog.writeHeartbeat(
-                "earlier-0", new Heartbeat(1, sequence.incrementAndGet(), 0, 0, 0, Map.of(), version, 0, Map.of()));
+                "earlier-0", new Heartbeat(1, sequence.incrementAndGet(), 0, 0, 0, Map.of(), version, 0, Map.of(), NodeCondition.UNKNOWN));
         renewLeases.run();
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = timer.scheduleWithFixedDelay(renewLeases, 0, 50, TimeUnit.MILLISECONDS);

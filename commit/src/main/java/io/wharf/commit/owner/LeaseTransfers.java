@@ -146,7 +146,7 @@ public final class LeaseTransfers {
         if (!warm || leaving) {
             throw new WharfException(
                     SqlState.CANNOT_CONNECT_NOW,
-                    "node %s is starting or stopping"
+                    "node %s is starting, stopping or slow"
                             .formatted(membership.getNode().getNodeId()));
         }
         takeLeases(membership.refreshTopology(Duration.ZERO).getLiveDatabases().stream()
@@ -191,6 +191,10 @@ public final class LeaseTransfers {
             }
         }
     }
+
+    public void resumeTakingLeases() {
+leaving = false;
+}
 
     private boolean isDisplaced(DatabaseRecord database) {
         String groupName = membership.getNode().getGroupName();

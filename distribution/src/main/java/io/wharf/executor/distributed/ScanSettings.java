@@ -23,7 +23,7 @@ public record ScanSettings(
                 groupName,
                 minRowCount,
                 Duration.ofSeconds(3),
-                Duration.ofSeconds(15),
+                Duration.ofSeconds(3),
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8));
     }
 }

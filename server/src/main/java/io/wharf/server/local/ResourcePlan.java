@@ -1,5 +1,6 @@
 package io.wharf.server.local;
 
+import io.wharf.common.CoreLists;
 import io.wharf.server.config.Configuration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,13 +55,13 @@ final class ResourcePlan {
     /** Returns the cores that the nodes of a group share, or none if they may use all. */
     List<Integer> computeCoreIds(String groupName) {
         List<Integer> configuredCoreIds =
-                Machine.parseCoreList(settings.getGroup(groupName).cores());
+                CoreLists.parseCoreList(settings.getGroup(groupName).cores());
         if (!configuredCoreIds.isEmpty()) {
             return configuredCoreIds;
         }
         List<Integer> freeCoreIds = new ArrayList<>(machine.coreIds());
         groupNames.forEach(name -> freeCoreIds.removeAll(
-                Machine.parseCoreList(settings.getGroup(name).cores())));
+                CoreLists.parseCoreList(settings.getGroup(name).cores())));
         List<String> sharingGroupNames = groupNames.stream()
                 .filter(name -> settings.getGroup(name).cores().isEmpty())
                 .toList();

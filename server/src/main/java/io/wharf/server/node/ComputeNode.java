@@ -1,5 +1,7 @@
 package io.wharf.server.node;
 
+import io.wharf.server.health.ConditionPublisher;
+import io.wharf.server.health.SlowNodeGuard;
 import com.google.common.collect.Comparators;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
@@ -255,12 +257,19 @@ public record ComputeNode(
                 () -> store.bucket().getRefusal().isEmpty()
                         ? describeOversizedDatabases(commits.countOversizedDatabases())
                         : "it may not use the data bucket, which is emptied, outdated or held by another copy of the cluster. Its log has the cause");
-        runtime.markStarted(() -> !logStore.isAvailable()
-                ? NodeState.UNAVAILABLE
-                : commits.getTopology().isReplaced(commits.getNode())
-                        ? NodeState.REPLACED
-                        : maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP);
         runtime.addService(() -> drainNode(commits, server, drainTimeout));
+        SlowNodeGuard slowNodeGuard = runtime.addService(new SlowNodeGuard(commits, server::setRefusingSessions));
+runtime.addService(new ConditionPublisher(commits));
+        runtime.markStarted(() -> {
+            if (!logStore.isAvailable()) {
+                return NodeState.UNAVAILABLE;
+            } else if (commits.getTopology().isReplaced(commits.getNode())) {
+                return NodeState.REPLACED;
+            } else if (slowNodeGuard.isWithdrawn()) {
+                return NodeState.SLOW;
+            }
+            return maintenance.hasDiskFailure() ? NodeState.DEGRADED : NodeState.UP;
+        });
         LOG.info("node {} of group {} accepts clients at {}", address.nodeId(), address.groupName(), sqlAddress);
         if (isLongLived && !warmsUp) {
             runtime.deferTask(general::startWorkers);

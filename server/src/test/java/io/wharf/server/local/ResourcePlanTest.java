@@ -1,5 +1,6 @@
 package io.wharf.server.local;
 
+import io.wharf.common.CoreLists;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.executor.general.GeneralExecutorSettings;
@@ -29,7 +30,7 @@ class ResourcePlanTest {
     void dividesTheAffinityMaskByWeight() throws IOException {
         ResourcePlan plan = createPlan("", "8-39", 128);
         assertThat(GROUPS.stream().flatMap(group -> plan.computeCoreIds(group).stream()))
-                .isEqualTo(Machine.parseCoreList("8-39"));
+                .isEqualTo(CoreLists.parseCoreList("8-39"));
         assertThat(GROUPS.stream().map(group -> plan.computeCoreIds(group).size()))
                 .containsExactly(4, 7, 5, 10, 2, 1, 3);
     }
@@ -39,7 +40,7 @@ class ResourcePlanTest {
         ResourcePlan plan = createPlan("local.groups.etl.cores = '0-1,5'", "0-15", 128);
         assertThat(plan.computeCoreIds("etl")).containsExactly(0, 1, 5);
         assertThat(GROUPS.stream().flatMap(group -> plan.computeCoreIds(group).stream()))
-                .containsExactlyInAnyOrderElementsOf(Machine.parseCoreList("0-15"));
+                .containsExactlyInAnyOrderElementsOf(CoreLists.parseCoreList("0-15"));
     }
 
     @Test
@@ -98,6 +99,6 @@ class ResourcePlanTest {
         Configuration configuration = ConfigurationFile.readConfiguration(
                 Files.writeString(directory.resolve("wharf.toml"), configurationText));
         return new ResourcePlan(
-                configuration.local(), createLayout(), new Machine(Machine.parseCoreList(coreList), memoryGib << 30));
+                configuration.local(), createLayout(), new Machine(CoreLists.parseCoreList(coreList), memoryGib << 30));
     }
 }
