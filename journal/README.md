@@ -18,6 +18,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Ownership and the commit path](ownership.md)
 - [Standbys and planned restarts](standbys.md)
 - [Write gaps after partitions, power losses and restarts](failover-gaps.md)
+- [Moving work off a slow machine](slow-nodes.md)
 - [Latency and capacity of ingest](commit-latency.md)
 - [Unflushed rows on nodes that do not read them](lazy-tails.md)
 - [Many nodes, databases and files](metadata-scale.md)

@@ -27,10 +27,10 @@ public record Heartbeat(
         int supportedFormatVersion,
         long responseDelayNanos,
         Map<String, Long> ownedLoads,
-NodeCondition condition) {
+        NodeCondition condition) {
     public Heartbeat {
         supportedFormatVersion = Math.max(supportedFormatVersion, ClusterFormat.INITIAL_VERSION);
         ownedLoads = Objects.requireNonNullElse(ownedLoads, Map.of());
-condition = Objects.requireNonNullElse(condition, NodeCondition.UNKNOWN);
+        condition = Objects.requireNonNullElse(condition, NodeCondition.UNKNOWN);
     }
 }

@@ -112,7 +112,9 @@ class FormatUpgradeTest {
                 .get(nodeId)
                 .incarnation();
         catalog.writeHeartbeat(
-                nodeId, new Heartbeat(incarnation, 1, 0, 0, 0, Map.of(), supportedFormatVersion, 0, Map.of(), NodeCondition.UNKNOWN));
+                nodeId,
+                new Heartbeat(
+                        incarnation, 1, 0, 0, 0, Map.of(), supportedFormatVersion, 0, Map.of(), NodeCondition.UNKNOWN));
     }
 
     private String readText(String key) {

@@ -1,6 +1,5 @@
 package io.wharf.commit;
 
-import io.wharf.catalog.NodeCondition;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
@@ -8,6 +7,7 @@ import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeChooser;
+import io.wharf.catalog.NodeCondition;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.TaskAttempts;
 import io.wharf.catalog.Topology;

@@ -1,8 +1,8 @@
 package io.wharf.commit;
 
-import io.wharf.catalog.NodeCondition;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.Heartbeat;
+import io.wharf.catalog.NodeCondition;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.node.FailureDetector;
 import io.wharf.commit.owner.LeaseTransfers;
@@ -29,7 +29,7 @@ final class NodeTasks implements AutoCloseable {
     private final NodeServices node;
     private final ScheduledExecutorService scheduler;
     private final AtomicLong heartbeatSequence = new AtomicLong();
-private volatile NodeCondition condition = NodeCondition.UNKNOWN;
+    private volatile NodeCondition condition = NodeCondition.UNKNOWN;
 
     NodeTasks(NodeServices node) {
         this.node = node;
@@ -77,12 +77,12 @@ private volatile NodeCondition condition = NodeCondition.UNKNOWN;
     }
 
     NodeCondition getCondition() {
-return condition;
-}
+        return condition;
+    }
 
-void setCondition(NodeCondition newCondition) {
-condition = newCondition;
-}
+    void setCondition(NodeCondition newCondition) {
+        condition = newCondition;
+    }
 
     void writeHeartbeat() {
         NodeRecord self = node.membership().getNode();
@@ -96,7 +96,8 @@ condition = newCondition;
                         node.owners().getOwnedVersions(),
                         ClusterFormat.LATEST_VERSION,
                         node.membership().getResponseDelay().getDelayNanos(),
-                        node.owners().measureLoads(), condition));
+                        node.owners().measureLoads(),
+                        condition));
     }
 
     /** Stops the tasks, and waits briefly so that none registers the node again after its shutdown. */

@@ -19,7 +19,8 @@ public final class CoreLists {
     public static List<Integer> readAllowedCores() throws IOException {
         return Files.readAllLines(PROCESS_STATUS).stream()
                 .filter(line -> line.startsWith(AFFINITY_FIELD))
-                .flatMap(line -> parseCoreList(line.substring(AFFINITY_FIELD.length()).strip()).stream())
+                .flatMap(line ->
+                        parseCoreList(line.substring(AFFINITY_FIELD.length()).strip()).stream())
                 .toList();
     }
 

@@ -1,10 +1,10 @@
 package io.wharf.maintenance;
 
-import io.wharf.catalog.NodeCondition;
 import com.google.common.base.Suppliers;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeChooser;
+import io.wharf.catalog.NodeCondition;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
@@ -132,7 +132,9 @@ public final class MaintenanceService implements AutoCloseable {
         isTooSlow = commitService.getCondition() == NodeCondition.SLOW && (isTooSlow || hasFlushBacklog());
         try {
             setFailingNodes(FailingNodes.exchangeState(
-                    commitService.getEnvironment().store(), commitService.getNode(), failures.isFailing() || isTooSlow));
+                    commitService.getEnvironment().store(),
+                    commitService.getNode(),
+                    failures.isFailing() || isTooSlow));
         } catch (StoreUnavailableException exception) {
             failures.clearCommitFailures();
             throw exception;

@@ -425,8 +425,8 @@ class ProtocolServerTest {
         server.setRefusingSessions(true);
         assertThat(connectClient().logIn("admin", ScriptedService.PASSWORD, "")).endsWith("E 57P03", "closed");
         assertThat(client.addMessage('Q', "commit").exchangeMessages()).endsWith("Z I");
-        await().untilAsserted(() -> assertThat(client.addMessage('Q', "count 1").exchangeMessages())
-                .containsExactly("E 57P01", "closed"));
+        await().untilAsserted(() ->
+                assertThat(client.addMessage('Q', "count 1").exchangeMessages()).containsExactly("E 57P01", "closed"));
 
         server.setRefusingSessions(false);
         assertThat(openSession().addMessage('Q', "count 1").exchangeMessages()).endsWith("Z I");

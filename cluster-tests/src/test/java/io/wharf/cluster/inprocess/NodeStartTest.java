@@ -1,6 +1,5 @@
 package io.wharf.cluster.inprocess;
 
-import io.wharf.catalog.NodeCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.NodeAddress;
+import io.wharf.catalog.NodeCondition;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.cluster.harness.KnownIssue;
 import io.wharf.cluster.inprocess.FaultyStore.Operation;
@@ -55,7 +55,9 @@ class NodeStartTest extends InProcessCluster {
                 .registerNode(new NodeAddress("earlier-0", "earlier", "127.0.0.1", 0, 0)));
         AtomicLong sequence = new AtomicLong();
         Runnable renewLeases = () -> catalog.writeHeartbeat(
-                "earlier-0", new Heartbeat(1, sequence.incrementAndGet(), 0, 0, 0, Map.of(), version, 0, Map.of(), NodeCondition.UNKNOWN));
+                "earlier-0",
+                new Heartbeat(
+                        1, sequence.incrementAndGet(), 0, 0, 0, Map.of(), version, 0, Map.of(), NodeCondition.UNKNOWN));
         renewLeases.run();
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = timer.scheduleWithFixedDelay(renewLeases, 0, 50, TimeUnit.MILLISECONDS);

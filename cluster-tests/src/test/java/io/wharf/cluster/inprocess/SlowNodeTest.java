@@ -51,7 +51,8 @@ class SlowNodeTest extends InProcessCluster {
         InProcessNode peer = startNode("dashboards-1");
         slow.service.setCondition(NodeCondition.SLOW);
         try (SlowNodeGuard guard = new SlowNodeGuard(slow.service, withdrawals::add)) {
-            for (Runnable fault : List.<Runnable>of(() -> peer.service.setCondition(NodeCondition.SLOW), peer::stopNode)) {
+            for (Runnable fault :
+                    List.<Runnable>of(() -> peer.service.setCondition(NodeCondition.SLOW), peer::stopNode)) {
                 peer.service.setCondition(NodeCondition.SPARE);
                 waitUntil(guard::isWithdrawn);
                 fault.run();

@@ -193,8 +193,8 @@ public final class LeaseTransfers {
     }
 
     public void resumeTakingLeases() {
-leaving = false;
-}
+        leaving = false;
+    }
 
     private boolean isDisplaced(DatabaseRecord database) {
         String groupName = membership.getNode().getGroupName();

@@ -29,15 +29,20 @@ public final class ConditionPublisher implements AutoCloseable {
                 CpuSample sample = sampler.takeSample(SAMPLE_INTERVAL);
                 NodeCondition condition = judge.judgeSample(sample, System.nanoTime());
                 if ((condition == NodeCondition.SLOW) != (commits.getCondition() == NodeCondition.SLOW)) {
-                    LOG.warn("this node is {} short of CPU: {}", condition == NodeCondition.SLOW ? "now" : "no longer", sample);
+                    LOG.warn(
+                            "this node is {} short of CPU: {}",
+                            condition == NodeCondition.SLOW ? "now" : "no longer",
+                            sample);
                 }
                 commits.setCondition(condition);
             }
         } catch (IOException exception) {
             commits.setCondition(NodeCondition.BUSY);
-if (!Thread.currentThread().isInterrupted()) {
-LOG.warn("cannot measure this node's CPU, so it keeps its work when it is slow: {}", exception.toString());
-}
+            if (!Thread.currentThread().isInterrupted()) {
+                LOG.warn(
+                        "cannot measure this node's CPU, so it keeps its work when it is slow: {}",
+                        exception.toString());
+            }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }

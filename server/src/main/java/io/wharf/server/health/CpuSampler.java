@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +106,9 @@ final class CpuSampler {
                         Integer.parseInt(fields.getFirst().substring("cpu".length())),
                         new CoreTicks(
                                 Long.parseLong(fields.get(IDLE_FIELD)) + Long.parseLong(fields.get(IO_WAIT_FIELD)),
-                                fields.subList(1, STEAL_FIELD + 1).stream().mapToLong(Long::parseLong).sum()));
+                                fields.subList(1, STEAL_FIELD + 1).stream()
+                                        .mapToLong(Long::parseLong)
+                                        .sum()));
             }
         }
         return ticksByCore;
@@ -115,7 +116,9 @@ final class CpuSampler {
 
     private static OwnTimes readOwnTimes() throws IOException {
         Map<Long, Long> cpuNanosByProcess = new HashMap<>();
-        Stream.concat(Stream.of(ProcessHandle.current()), ProcessHandle.current().children())
+        Stream.concat(
+                        Stream.of(ProcessHandle.current()),
+                        ProcessHandle.current().children())
                 .forEach(process -> process.info()
                         .totalCpuDuration()
                         .ifPresent(duration -> cpuNanosByProcess.put(process.pid(), duration.toNanos())));
@@ -124,7 +127,8 @@ final class CpuSampler {
             for (Path thread : threads) {
                 try {
                     List<String> fields = FIELDS.splitToList(Files.readString(thread.resolve("schedstat")));
-                    timesByThread.put(thread, new ThreadTimes(Long.parseLong(fields.get(0)), Long.parseLong(fields.get(1))));
+                    timesByThread.put(
+                            thread, new ThreadTimes(Long.parseLong(fields.get(0)), Long.parseLong(fields.get(1))));
                 } catch (IOException _) {
                     // The thread has ended.
                 }

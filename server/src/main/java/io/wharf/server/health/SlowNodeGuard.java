@@ -1,7 +1,5 @@
 package io.wharf.server.health;
 
-import java.util.function.Consumer;
-import io.wharf.common.FormatFeature;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.Heartbeat;
@@ -9,15 +7,15 @@ import io.wharf.catalog.NodeCondition;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.commit.CommitService;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.WharfException;
-import io.wharf.pgwire.ProtocolServer;
 import io.wharf.store.StoreUnavailableException;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +30,8 @@ public final class SlowNodeGuard implements AutoCloseable {
     private final CommitService commits;
     private final Consumer<Boolean> withdrawalListener;
     private final Catalog catalog;
-    private final ScheduledExecutorService threads = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("slow-node-guard").daemon().factory());
+    private final ScheduledExecutorService threads = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("slow-node-guard").daemon().factory());
     private volatile boolean isWithdrawn;
 
     /** {@code withdrawalListener} gets each change of {@link #isWithdrawn}. */
@@ -53,10 +52,16 @@ public final class SlowNodeGuard implements AutoCloseable {
         try {
             // The work that has moved may use up the peer's spare capacity.
             boolean withdraws = commits.getCondition() == NodeCondition.SLOW
-&& commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.SLOW_STATE)
- && hasPeer(isWithdrawn ? Set.of(NodeCondition.SPARE, NodeCondition.BUSY) : Set.of(NodeCondition.SPARE));
+                    && commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.SLOW_STATE)
+                    && hasPeer(
+                            isWithdrawn
+                                    ? Set.of(NodeCondition.SPARE, NodeCondition.BUSY)
+                                    : Set.of(NodeCondition.SPARE));
             if (withdraws != isWithdrawn) {
-                LOG.warn(withdraws ? "leaving leases and clients to the group's other nodes" : "accepting leases and clients again");
+                LOG.warn(
+                        withdraws
+                                ? "leaving leases and clients to the group's other nodes"
+                                : "accepting leases and clients again");
                 isWithdrawn = withdraws;
                 withdrawalListener.accept(withdraws);
                 if (!withdraws) {

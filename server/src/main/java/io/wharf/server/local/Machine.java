@@ -1,7 +1,7 @@
 package io.wharf.server.local;
 
-import io.wharf.common.CoreLists;
 import com.sun.management.OperatingSystemMXBean;
+import io.wharf.common.CoreLists;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The resources that this process may use.

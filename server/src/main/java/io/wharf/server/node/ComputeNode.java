@@ -1,7 +1,5 @@
 package io.wharf.server.node;
 
-import io.wharf.server.health.ConditionPublisher;
-import io.wharf.server.health.SlowNodeGuard;
 import com.google.common.collect.Comparators;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
@@ -53,6 +51,8 @@ import io.wharf.server.config.Configuration;
 import io.wharf.server.console.ActivityRecorder;
 import io.wharf.server.console.ClusterSampler;
 import io.wharf.server.console.ConsoleHandler;
+import io.wharf.server.health.ConditionPublisher;
+import io.wharf.server.health.SlowNodeGuard;
 import io.wharf.store.CircuitBreakingStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.store.StoreUnavailableException;
@@ -259,7 +259,7 @@ public record ComputeNode(
                         : "it may not use the data bucket, which is emptied, outdated or held by another copy of the cluster. Its log has the cause");
         runtime.addService(() -> drainNode(commits, server, drainTimeout));
         SlowNodeGuard slowNodeGuard = runtime.addService(new SlowNodeGuard(commits, server::setRefusingSessions));
-runtime.addService(new ConditionPublisher(commits));
+        runtime.addService(new ConditionPublisher(commits));
         runtime.markStarted(() -> {
             if (!logStore.isAvailable()) {
                 return NodeState.UNAVAILABLE;

@@ -12,7 +12,8 @@ public enum NodeState {
     UNAVAILABLE("storage does not answer it, so it refuses statements. Check the storage nodes and its network"),
     DEGRADED(
             "it cannot write to its directory, so other nodes flush in its place. Free space on its disk, or repair it"),
-    SLOW("its machine is short of CPU, so the other nodes of its group have taken its work. Find what else uses its cores"),
+    SLOW(
+            "its machine is short of CPU, so the other nodes of its group have taken its work. Find what else uses its cores"),
     REPLACED("another process has started with its --id, so it refuses statements. Stop it"),
     WAITING("it is warm, and another process still listens on its --sql-port. Stop that process"),
     DRAINING("it is shutting down, and waits for its open transactions. Connect to another node"),

@@ -56,7 +56,8 @@ class SlownessJudgeTest {
 
     private List<NodeCondition> judgeSamples(CpuSample sample, int count) {
         return IntStream.range(0, count)
-                .mapToObj(_ -> judge.judgeSample(sample, nowNanos += Duration.ofMillis(500).toNanos()))
+                .mapToObj(_ -> judge.judgeSample(
+                        sample, nowNanos += Duration.ofMillis(500).toNanos()))
                 .toList();
     }
 }

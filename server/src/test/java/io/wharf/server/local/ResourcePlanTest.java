@@ -1,8 +1,8 @@
 package io.wharf.server.local;
 
-import io.wharf.common.CoreLists;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.common.CoreLists;
 import io.wharf.executor.general.GeneralExecutorSettings;
 import io.wharf.server.config.Configuration;
 import io.wharf.server.config.ConfigurationFile;
