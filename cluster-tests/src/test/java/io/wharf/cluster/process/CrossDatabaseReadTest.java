@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -99,6 +100,22 @@ class CrossDatabaseReadTest {
         }
         assertThat(cluster.runPsql(READER, "COPY sales.public.items TO STDOUT;\n"))
                 .contains("large", "small");
+    }
+
+    @Test
+    void comparesEnumWithUntypedParameter() throws Exception {
+        try (Connection connection = cluster.openConnection(READER);
+                PreparedStatement count =
+                        connection.prepareStatement("SELECT count(*) FROM sales.public.items WHERE size > ?")) {
+            assertThat(count.getParameterMetaData().getParameterCount()).isEqualTo(1);
+            for (int index = 0; index < 8; index++) {
+                count.setObject(1, "small", Types.OTHER);
+                try (ResultSet rows = count.executeQuery()) {
+                    assertThat(rows.next()).isTrue();
+                    assertThat(rows.getLong(1)).isEqualTo(1);
+                }
+            }
+        }
     }
 
     @Test
