@@ -106,13 +106,27 @@ final class Committer {
         }
     }
 
-    long commitMaintenance(TransactionChanges changes) {
-        announcer.announceFiles(changes);
-        OwnerResponse response = Cancellation.runUncancellably(() -> submitChanges(changes));
-        if (response.getStatus() != Status.OK) {
-            throw createConflict(response);
+    long commitMaintenance(TransactionChanges initialChanges) {
+        announcer.announceFiles(initialChanges);
+        TransactionChanges changes = initialChanges;
+        for (int round = 1; ; round++) {
+            TransactionChanges submitted = changes;
+            OwnerResponse response = Cancellation.runUncancellably(() -> submitChanges(submitted));
+            if (response.getStatus() == Status.OK) {
+                return response.getVersion();
+            }
+            if (changes.getRewritesCount() == 0 || round >= MAX_ROUND_COUNT) {
+                throw createConflict(response);
+            }
+            // A fold or a bulk write may have put deletes of the inputs where the owner cannot read them.
+            replica.awaitVersion(response.getVersion());
+            try (PinnedSnapshot snapshot = new PinnedSnapshot(replica)) {
+                if (snapshot.getState().checkChanges(changes) instanceof ChangeCheck.Conflict) {
+                    throw createConflict(response);
+                }
+                changes = Changes.rebaseRewrites(snapshot.getState(), changes);
+            }
         }
-        return response.getVersion();
     }
 
     /**

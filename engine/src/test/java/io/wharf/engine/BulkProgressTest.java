@@ -73,7 +73,7 @@ class BulkProgressTest extends EngineTestBase {
             cluster.beforePut = _ -> {};
         }
         // A complete run would upload its deletes again.
-        assertThat(uploadedKeys).filteredOn(key -> key.endsWith("deletes")).hasSize(1);
+        assertThat(uploadedKeys).filteredOn(key -> key.endsWith(".sets")).hasSize(1);
         assertThat(local.query("SELECT count(*), sum(visit_count) FROM events")).containsExactly("1000000|1");
     }
 

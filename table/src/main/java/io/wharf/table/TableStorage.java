@@ -25,6 +25,7 @@ import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.cache.ObjectTransfers;
 import io.wharf.table.cache.ParquetFileCache;
 import io.wharf.table.cache.ReadStatistics;
+import io.wharf.table.deletes.StoredSetCache;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.KeyCache;
 import io.wharf.table.key.SharedKeyFilters;
@@ -100,6 +101,7 @@ public final class TableStorage implements AutoCloseable {
     private final ObjectTransfers transfers;
     private final ParquetFiles parquetFiles;
     private final BlockCache blockCache;
+    private final StoredSetCache storedSetCache;
     private final MappedIndexes mappedIndexes;
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
     private final ReadAdmission lookupAdmission = new ReadAdmission("keys and rows that are not cached");
@@ -136,6 +138,8 @@ public final class TableStorage implements AutoCloseable {
         transfers = new ObjectTransfers(store);
         parquetFiles = new ParquetFiles(duckDb);
         blockCache = new BlockCache(transfers, getObjectDirectory(options.directory), options.cacheCapacityBytes);
+        storedSetCache = new StoredSetCache(getPageReader(), MemoryUse.STORED_SETS.getLimitBytes());
+        MemoryPool.HEAP.registerCache(MemoryUse.STORED_SETS, MemoryUse.STORED_SETS.getLimitBytes(), storedSetCache);
         mappedIndexes = new MappedIndexes(blockCache, transfers, transferWorkers);
         fileCache = new PartialFileCache(new ParquetFileCache(this));
         baseRowReader = fileCache::readRows;
@@ -190,6 +194,10 @@ public final class TableStorage implements AutoCloseable {
 
     public RemovedRowCache getRemovedRows() {
         return removedRows;
+    }
+
+    public StoredSetCache getStoredSetCache() {
+        return storedSetCache;
     }
 
     public KeyCache getKeyCache() {

@@ -5,15 +5,25 @@ import static io.wharf.table.TestDatabase.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.Checkpoint;
+import io.wharf.table.state.CommitPreview;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableDifference;
+import io.wharf.table.state.TableSegment;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.FoldWriter;
 import io.wharf.table.write.StatementChanges;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.TableWriter.RepeatedKeyPolicy;
@@ -34,7 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Random interleaved transactions, rewrites and checkpoints, compared after each step with a map from key to value. Every
+ * Random interleaved transactions, rewrites, folds, clones and checkpoints, compared after each step with a map from key to value. Every
  * written value is unique, so the value identifies the row version.
  */
 final class ModelSimulation {
@@ -44,7 +54,9 @@ final class ModelSimulation {
     /** A way to spell the model's key numbers as SQL values. */
     record KeyShape(List<SqlType> types, LongFunction<List<Object>> createKey) {}
 
-    private record Transaction(Workspace workspace, Map<Long, Long> baseRows, Map<Long, Long> rows) {
+    /** {@code insertedKeys} includes the keys that the transaction has deleted again. */
+    private record Transaction(
+            Workspace workspace, Map<Long, Long> baseRows, Map<Long, Long> rows, Set<Long> insertedKeys) {
         Set<Long> findWrittenKeys() {
             return findDifferingKeys(baseRows, rows);
         }
@@ -56,11 +68,15 @@ final class ModelSimulation {
     private final TableDefinition table;
     private final List<Transaction> transactions = new ArrayList<>();
     private final List<TransactionChanges> rewrites = new ArrayList<>();
+    private final List<TransactionChanges> folds = new ArrayList<>();
     private Map<Long, Long> committedRows = Map.of();
     private DatabaseState follower;
     private Checkpoint checkpoint;
     private long nextValue;
     private int stepCount;
+    private int storedSetStepCount;
+    private DatabaseState earlier;
+    private Map<Long, Long> earlierRows = Map.of();
 
     ModelSimulation(TestDatabase database, KeyShape shape, long seed) {
         this.database = database;
@@ -70,9 +86,28 @@ final class ModelSimulation {
         database.createTable(table);
         checkpoint = Checkpoint.write(database.head, null);
         restartFollower();
+        earlier = database.head;
+    }
+
+    /** Returns the number of steps after which the table had stored sets. */
+    int getStoredSetStepCount() {
+        return storedSetStepCount;
     }
 
     void runStep() {
+        if (random.nextInt(4) == 0) {
+            prepareFold();
+        }
+        if (random.nextInt(4) == 0) {
+            commitMaintenance(folds);
+        }
+        if (random.nextInt(20) == 0) {
+            checkClone();
+        }
+        if (random.nextInt(4) == 0) {
+            checkDifference();
+        }
+        storedSetStepCount += database.head.getTableState(TABLE_ID).getTree().hasStoredSets() ? 1 : 0;
         int action = random.nextInt(100);
         if (action < 25) {
             commitTransaction(runStatement(beginTransaction()));
@@ -85,10 +120,13 @@ final class ModelSimulation {
         } else if (action < 91) {
             prepareRewrite();
         } else if (action < 98) {
-            commitRewrite();
+            commitMaintenance(rewrites);
         } else {
             checkpoint = Checkpoint.write(random.nextBoolean() ? follower : database.head, checkpoint);
             restartFollower();
+            if (random.nextBoolean()) { // A takeover.
+                database.head = follower;
+            }
         }
         if (++stepCount % SPILL_INTERVAL == 0) {
             follower = follower.spillTails(0);
@@ -103,14 +141,27 @@ final class ModelSimulation {
             checkpoint = Checkpoint.fromRoot(checkpoint.getRoot());
         }
         assertContent(follower, committedRows);
+        assertThat(follower.listObjects()).containsExactlyInAnyOrderElementsOf(database.head.listObjects());
     }
 
     private Transaction beginTransaction() {
         return new Transaction(
-                Workspace.begin(random.nextBoolean() ? database.head : follower), committedRows, committedRows);
+                Workspace.begin(random.nextBoolean() ? database.head : follower),
+                committedRows,
+                committedRows,
+                Set.of());
     }
 
     private void continueTransaction(Transaction transaction) {
+        if (transaction.insertedKeys.stream()
+                .anyMatch(key -> committedRows.containsKey(key)
+                        && !transaction.baseRows.containsKey(key)
+                        && !transaction.rows.containsKey(key))) {
+            // Whether such a key conflicts depends on the bases that the transaction has had, which the model does not
+            // record.
+            transactions.add(discardConflicts(transaction));
+            return;
+        }
         switch (random.nextInt(7)) {
             case 0, 1 -> transactions.add(runStatement(transaction));
             case 2 -> {
@@ -162,7 +213,12 @@ final class ModelSimulation {
             database.head.prefetchDeletes(written.toChanges());
             assertContent(written.getSnapshot(), rows);
             assertContent(transaction.workspace.getSnapshot(), transaction.rows);
-            return new Transaction(written, transaction.baseRows, rows);
+            return new Transaction(
+                    written,
+                    transaction.baseRows,
+                    rows,
+                    Sets.union(transaction.insertedKeys, Set.copyOf(insertedKeys))
+                            .immutableCopy());
         }
     }
 
@@ -207,7 +263,7 @@ final class ModelSimulation {
     private Transaction moveToHead(Transaction transaction, Workspace rebased, Set<Long> discardedKeys) {
         Map<Long, Long> rows = applyToCommittedRows(transaction, discardedKeys);
         assertContent(rebased.getSnapshot(), rows);
-        return new Transaction(rebased, committedRows, rows);
+        return new Transaction(rebased, committedRows, rows, transaction.insertedKeys);
     }
 
     private Map<Long, Long> applyToCommittedRows(Transaction transaction, Set<Long> discardedKeys) {
@@ -219,12 +275,20 @@ final class ModelSimulation {
     }
 
     private void commitTransaction(Transaction transaction) {
+        database.evictStoredSets();
+        if (random.nextBoolean()) {
+            database.head.prefetchDeletes(transaction.workspace.toChanges());
+        }
+        checkPreview(transaction);
         if (!findConflicts(transaction).isEmpty()) {
             assertFails(SqlState.SERIALIZATION_FAILURE, () -> database.commitWorkspace(transaction.workspace));
             return;
         }
         DatabaseState previousHead = database.head;
         TransactionChanges changes = database.commitWorkspace(transaction.workspace);
+        if (!database.storage.getClusterFormat().allowsFeature(FormatFeature.DELETE_RUNS)) {
+            assertThat(changes.getFormatVersion()).isLessThan(FormatVersions.LATEST_TRANSACTION_CHANGES);
+        }
         Map<Long, Long> rows = applyToCommittedRows(transaction, Set.of());
         if (random.nextInt(8) == 0) {
             // A fenced owner discards a state that never became durable.
@@ -235,6 +299,23 @@ final class ModelSimulation {
             committedRows = rows;
             follower = follower.applyChanges(changes);
         }
+    }
+
+    /** A preview may omit deletes, but its masks must be consistent. */
+    private void checkPreview(Transaction transaction) {
+        DatabaseSnapshot preview =
+                CommitPreview.applyFiles(database.head, Changes.createAnnouncement(transaction.workspace.toChanges()));
+        if (random.nextInt(4) == 0) {
+            assertThat(countLiveRows(preview))
+                    .isEqualTo(database.scanTable(preview).size());
+        }
+    }
+
+    private static long countLiveRows(DatabaseSnapshot snapshot) {
+        return snapshot.getTable(TABLE_ID).getSegments().stream()
+                .mapToLong(segment ->
+                        segment.data().getRowCount() - segment.deletions().getDeletedCount())
+                .sum();
     }
 
     private void prepareRewrite() {
@@ -250,25 +331,83 @@ final class ModelSimulation {
         }
     }
 
-    private void commitRewrite() {
-        if (!rewrites.isEmpty()) {
-            TransactionChanges rewrite = rewrites.remove(random.nextInt(rewrites.size()));
-            if (database.head.checkChanges(rewrite) instanceof ChangeCheck.Valid) {
-                publishChanges(rewrite);
-                assertThat(database.head.checkChanges(rewrite)).isInstanceOf(ChangeCheck.Conflict.class);
-            }
+    private void prepareFold() {
+        List<TableSegment> files = follower.getTableState(TABLE_ID).getTree().listSegments().stream()
+                .filter(segment -> segment.getRows() instanceof StoredFile && random.nextInt(3) == 0)
+                .toList();
+        if (!files.isEmpty() && database.storage.getClusterFormat().allowsFeature(FormatFeature.DELETE_RUNS)) {
+            folds.add(FoldWriter.writeFold(follower, TABLE_ID, files));
+        }
+    }
+
+    /** Commits one of {@code prepared}, which may be many steps old, and then submits it again as after a lost reply. */
+    private void commitMaintenance(List<TransactionChanges> prepared) {
+        if (prepared.isEmpty()) {
+            return;
+        }
+        TransactionChanges changes = prepared.remove(random.nextInt(prepared.size()));
+        database.evictStoredSets();
+        ChangeCheck check = database.head.checkChanges(changes);
+        if (check instanceof ChangeCheck.Revalidate) {
+            prepared.add(Changes.rebaseRewrites(follower, changes));
+            assertThat(database.head.checkChanges(prepared.getLast())).isInstanceOf(ChangeCheck.Valid.class);
+        } else if (check instanceof ChangeCheck.Valid) {
+            publishChanges(changes);
+            boolean isIdempotent = changes.getFoldsCount() > 0
+                    && changes.getFolds(0).getFilesList().stream().noneMatch(Fold.File::hasLayer);
+            assertThat(database.head.checkChanges(changes))
+                    .isInstanceOf(isIdempotent ? ChangeCheck.Valid.class : ChangeCheck.Conflict.class);
         }
     }
 
     private void publishChanges(TransactionChanges changes) {
+        database.evictStoredSets();
         database.commitChanges(changes);
         follower = follower.applyChanges(changes);
+    }
+
+    /** Replaces the rows of a transaction's table by a clone of themselves, and discards the result. */
+    private void checkClone() {
+        Transaction source = runStatement(beginTransaction());
+        Workspace clone = source.workspace
+                .applySchemaChanges(List.of(new SchemaChange.TruncateTable(TABLE_ID)))
+                .cloneRows(TABLE_ID, source.workspace, TABLE_ID);
+        TransactionChanges changes = clone.toChanges();
+        database.evictStoredSets();
+        DatabaseState cloned = database.head.applyChanges(changes);
+        assertContent(cloned, source.rows);
+        assertThat(Changes.listObjects(changes)).containsAll(cloned.listObjects());
+    }
+
+    private void checkDifference() {
+        if (TableDifference.containsLineage(database.head, earlier.getTable(TABLE_ID))) {
+            TableDifference difference =
+                    TableDifference.findDifference(earlier.getTable(TABLE_ID), database.head.getTable(TABLE_ID));
+            assertThat(readValues(database.head, difference.added()))
+                    .isEqualTo(Sets.difference(Set.copyOf(committedRows.values()), Set.copyOf(earlierRows.values())));
+            assertThat(readValues(earlier, difference.removed()))
+                    .isEqualTo(Sets.difference(Set.copyOf(earlierRows.values()), Set.copyOf(committedRows.values())));
+        }
+        earlier = database.head;
+        earlierRows = committedRows;
+    }
+
+    private Set<Object> readValues(DatabaseState state, List<TableDifference.SegmentPositions> segments) {
+        Map<Long, List<Object>> rows = database.scanTable(state);
+        return segments.stream()
+                .flatMap(segment -> segment.positions()
+                        .intStream()
+                        .mapToObj(position -> Objects.requireNonNull(
+                                        rows.get(segment.segment().data().getFirstRowId() + position))
+                                .getLast()))
+                .collect(Collectors.toSet());
     }
 
     /** Checks a full scan, and a lookup of every key. */
     private void assertContent(DatabaseSnapshot snapshot, Map<Long, Long> expectedRows) {
         Map<Long, List<Object>> scanned = database.scanTable(snapshot);
         assertThat(scanned).hasSameSizeAs(expectedRows);
+        assertThat(countLiveRows(snapshot)).isEqualTo(expectedRows.size());
         long[] addresses = snapshot.getTable(TABLE_ID)
                 .findKeys(createKeys(LongStream.range(0, KEY_COUNT).boxed().toList()));
         for (int key = 0; key < KEY_COUNT; key++) {

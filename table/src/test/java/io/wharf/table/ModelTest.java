@@ -1,5 +1,9 @@
 package io.wharf.table;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.data.SqlType;
 import io.wharf.table.ModelSimulation.KeyShape;
 import java.math.BigDecimal;
@@ -30,11 +34,17 @@ class ModelTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void matchesMapModel(int seed, @TempDir Path directory) {
-        try (TestDatabase database = new TestDatabase(directory)) {
+        ClusterFormat format = new ClusterFormat(FormatFeature.DELETE_RUNS.getFormatVersion() - 1);
+        int upgradeStep = seed % 3 == 0 ? STEP_COUNT / 3 : 0;
+        try (TestDatabase database = new TestDatabase(directory, format)) {
             ModelSimulation simulation = new ModelSimulation(database, KEY_SHAPES.get(seed % KEY_SHAPES.size()), seed);
             for (int step = 0; step < STEP_COUNT; step++) {
+                if (step == upgradeStep) {
+                    format.raiseVersion(ClusterFormat.LATEST_VERSION);
+                }
                 simulation.runStep();
             }
+            assertThat(simulation.getStoredSetStepCount()).isPositive();
         }
     }
 }

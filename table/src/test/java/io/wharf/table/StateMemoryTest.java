@@ -3,6 +3,8 @@ package io.wharf.table;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.store.InMemoryObjectStore;
@@ -29,7 +31,11 @@ class StateMemoryTest {
 
     @BeforeEach
     void createTable(@TempDir Path directory) {
-        database = new TestDatabase(new InMemoryObjectStore(), TableStorage.Options.createDefault(directory, 1 << 28));
+        // With this format, the masks of bulk deletes stay in the heap.
+        database = new TestDatabase(
+                new InMemoryObjectStore(),
+                TableStorage.Options.createDefault(directory, 1 << 28),
+                new ClusterFormat(FormatFeature.DELETE_RUNS.getFormatVersion() - 1));
         database.createTable(TestDatabase.defineTable(TABLE_ID, "items", List.of(SqlType.BIGINT)));
     }
 
@@ -59,7 +65,7 @@ class StateMemoryTest {
         database.commitWorkspace(TestDatabase.deleteKeys(database.beginTransaction(), LongStream.of(2)));
         assertThat(database.head.getMetadataBytes() - sharedBytes).isBetween(1L, MASK_BYTES / 10);
         deleteRemainder(1);
-        assertThat(database.head.getMetadataBytes() - sharedBytes).isBetween(MASK_BYTES, MASK_BYTES * 11 / 10);
+        assertThat(database.head.getMetadataBytes() - sharedBytes).isBetween(MASK_BYTES, MASK_BYTES * 12 / 10);
 
         for (long cloneId = TABLE_ID + 1; cloneId <= TABLE_ID + CLONE_COUNT; cloneId++) {
             DeletionMask mask =

@@ -215,9 +215,9 @@ class StoredObjectsTest {
 
             assertThat(fileAnnouncement.getWrites(0).getFiles(0).getFile())
                     .isEqualTo(write.getFiles(0).getFile());
-            assertThat(announcements.remove().getWrites(0).getDeleteFilesList())
+            assertThat(announcements.remove().getWrites(0).getFileDeletesList())
                     .isNotEmpty()
-                    .isEqualTo(write.getDeleteFilesList());
+                    .isEqualTo(write.getFileDeletesList());
         }
     }
 

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
@@ -19,7 +20,9 @@ import io.wharf.store.ObjectStore;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.StoredFile;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.FoldWriter;
 import io.wharf.table.write.TableErrors;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
@@ -46,7 +49,11 @@ public final class TestDatabase implements AutoCloseable {
 
     /** Uses small limits, so that a few dozen rows become files. */
     public TestDatabase(Path directory) {
-        this(new InMemoryObjectStore(), new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 40, 3, 70));
+        this(directory, ClusterFormat.createLatest());
+    }
+
+    TestDatabase(Path directory, ClusterFormat format) {
+        this(new InMemoryObjectStore(), new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 40, 3, 70), format);
     }
 
     public TestDatabase(ObjectStore store, TableStorage.Options options) {
@@ -142,6 +149,22 @@ public final class TestDatabase implements AutoCloseable {
         }
         assertThat(check).isInstanceOf(ChangeCheck.Valid.class);
         head = head.applyChanges(changes).withVersion(head.getVersion() + 1);
+    }
+
+    /** Returns the uncommitted fold of all files of {@code tableId}. */
+    public TransactionChanges prepareFold(long tableId) {
+        return FoldWriter.writeFold(
+                head,
+                tableId,
+                head.getTableState(tableId).getTree().listSegments().stream()
+                        .filter(segment -> segment.getRows() instanceof StoredFile)
+                        .toList());
+    }
+
+    /** Makes the next use of any stored set read its pages. */
+    public void evictStoredSets() {
+        storage.getStoredSetCache().setHeapCapacity(0);
+        storage.getStoredSetCache().setHeapCapacity(MemoryUse.STORED_SETS.getLimitBytes());
     }
 
     /** Seals the tail, and returns the uncommitted rewrite of all segments that came from inline rows. */

@@ -37,7 +37,7 @@ public final class CounterTable {
     /** Enough rows that a writer uploads them as files. */
     static final int BULK_ROW_COUNT = 300_000;
 
-    static final long TABLE_ID = 7;
+    public static final long TABLE_ID = 7;
     private static final TableDefinition DEFINITION = new TableDefinition(
             TABLE_ID,
             "public",

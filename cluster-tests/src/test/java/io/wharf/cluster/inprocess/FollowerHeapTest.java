@@ -11,6 +11,7 @@ import io.wharf.table.Segment;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -23,6 +24,9 @@ import org.junit.jupiter.api.Test;
 /** A node uses a database whose owner has a much larger limit of unflushed rows. */
 class FollowerHeapTest extends InProcessCluster {
     private static final long MAX_TAIL_BYTES = 64 << 10;
+
+    /** Half of the rows of this range fit the limit on inline deletes, so their mask stays in the heap until a fold. */
+    private static final int ROWS_PER_INLINE_DELETE = 500_000;
 
     private InProcessNode owner;
     private InProcessNode follower;
@@ -71,7 +75,7 @@ class FollowerHeapTest extends InProcessCluster {
     void followerBoundsItsDeletionMasks() {
         CounterTable writer = owner.createCounters("deletions");
         writer.putRange(0, 2_000_000, 1);
-        long tableId = deleteRandomRows(writer);
+        long tableId = deleteRandomRows(writer, ROWS_PER_INLINE_DELETE);
         try (PinnedSnapshot snapshot = follower.openCounters("deletions").acquireSnapshot()) {
             long maskBytes = snapshot.getState().getTable(tableId).getSegments().stream()
                     .filter(segment -> segment.deletions().getDeletedCount() > 0)
@@ -89,10 +93,23 @@ class FollowerHeapTest extends InProcessCluster {
     void ownerBoundsItsDeletionMasks() {
         CounterTable writer = follower.createCounters("deletions");
         writer.putRange(0, 2_000_000, 1);
-        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, () -> deleteRandomRows(writer));
+        assertFailsWith(SqlState.INSUFFICIENT_RESOURCES, () -> deleteRandomRows(writer, ROWS_PER_INLINE_DELETE));
         writer.putRange(2_000_000, 10, 1);
         try (PinnedSnapshot snapshot = writer.acquireSnapshot()) {
             assertThat(snapshot.getState().getMetadataBytes()).isLessThan(3 * MAX_TAIL_BYTES);
+        }
+    }
+
+    @Test
+    void bulkDeleteAddsNoMasksToTheHeap() {
+        CounterTable writer = follower.createCounters("deletions");
+        writer.putRange(0, 2_000_000, 1);
+        long tableId = deleteRandomRows(writer, Integer.MAX_VALUE);
+        try (PinnedSnapshot snapshot = writer.acquireSnapshot()) {
+            assertThat(snapshot.getState().getTable(tableId).getSegments())
+                    .allMatch(file ->
+                            file.deletions().getDeletedCount() > file.data().getRowCount() / 3);
+            assertThat(snapshot.getState().getMetadataBytes()).isLessThan(10_000);
         }
     }
 
@@ -274,8 +291,8 @@ class FollowerHeapTest extends InProcessCluster {
         return startNode(nodeId);
     }
 
-    /** Returns the id of the table. */
-    private static long deleteRandomRows(CounterTable counters) {
+    /** Deletes half of the rows, with one commit for each {@code rowsPerCommit} rows, and returns the id of the table. */
+    private static long deleteRandomRows(CounterTable counters, int rowsPerCommit) {
         Random random = new Random(1);
         try (PinnedSnapshot snapshot = counters.acquireSnapshot()) {
             long tableId = snapshot.getState()
@@ -290,11 +307,16 @@ class FollowerHeapTest extends InProcessCluster {
                             data -> LongStream.range(data.getFirstRowId(), data.getFirstRowId() + data.getRowCount()))
                     .filter(_ -> random.nextBoolean())
                     .toArray();
-            try (TableWriter writer = Workspace.begin(snapshot.getState())
-                    .openWriter(tableId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
-                var _ = writer.deleteRows(addresses, addresses.length);
-                counters.commitWorkspace(writer.finish());
+            for (int start = 0; start < addresses.length; start += rowsPerCommit / 2) {
+                long[] part =
+                        Arrays.copyOfRange(addresses, start, Math.min(addresses.length, start + rowsPerCommit / 2));
+                try (TableWriter writer = Workspace.begin(snapshot.getState())
+                        .openWriter(tableId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+                    var _ = writer.deleteRows(part, part.length);
+                    counters.commitWorkspace(writer.finish());
+                }
             }
+
             return tableId;
         }
     }

@@ -3,6 +3,7 @@ package io.wharf.cluster.simulation;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Futures;
+import io.wharf.common.FutureResults;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +83,14 @@ public final class SimulatedJdk {
 
     public static ScheduledExecutorService newScheduledThreadPool(int threadCount, ThreadFactory factory) {
         return new SimulatedExecutor();
+    }
+
+    /** Replaces {@link io.wharf.store.ByteRanges#mapConcurrently}, whose class is not simulated. */
+    public static <T, R> List<R> mapConcurrently(List<T> items, Function<T, R> mapper) {
+        List<CompletableFuture<R>> results = items.stream()
+                .map(item -> CompletableFuture.supplyAsync(() -> mapper.apply(item), SimulatedJdk::startThread))
+                .toList();
+        return results.stream().map(FutureResults::awaitResult).toList();
     }
 
     public static <T> CompletableFuture<T> supplyAsync(Supplier<T> task, Executor executor) {

@@ -131,6 +131,7 @@ final class SimulatedNode {
         repeatOperation(current, MAX_OPERATION_INTERVAL, current::scanTable);
         repeatOperation(current, MAX_OPERATION_INTERVAL, current::changeReferences);
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::compactTable);
+        repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::foldTable);
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::restoreTable);
         if (simulation.writesPartialRows) {
             repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::updateWithoutChange);

@@ -11,7 +11,11 @@ import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.write.FoldWriter;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -192,6 +196,25 @@ final class Workload {
                         simulation.writesPartialRows && scheduler.random.nextInt(4) == 0
                                 ? counters.prepareMaterialization(snapshot, bulk)
                                 : counters.prepareCompaction(snapshot, bulk));
+            }
+        }
+    }
+
+    /** Moves the id sets and masks of some files to storage, sometimes long after it has read them. */
+    void foldTable(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        try (PinnedSnapshot snapshot = counters.acquireSnapshot()) {
+            DatabaseState state = snapshot.getState();
+            long tableId = CounterTable.TABLE_ID;
+            List<TableSegment> files = state.getTableState(tableId).getTree().listSegments().stream()
+                    .filter(segment -> segment.getRows() instanceof StoredFile && scheduler.random.nextInt(4) > 0)
+                    .toList();
+            if (!files.isEmpty()) {
+                TransactionChanges fold = FoldWriter.writeFold(state, tableId, files);
+                if (scheduler.drawFault(0.3)) {
+                    scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
+                }
+                counters.database.commitMaintenance(fold);
             }
         }
     }

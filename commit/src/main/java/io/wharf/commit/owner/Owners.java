@@ -267,7 +267,7 @@ public final class Owners {
         return owner;
     }
 
-    /** Loads the delete files first, so that the commit loop never waits for them. */
+    /** Loads the delete files and small mask layers first, so that the commit loop never waits for them. */
     private void submitWithDeleteFiles(CommitLoop loop, PendingRequest pending) {
         try {
             List<Object> retentions = loop.getHead().state().prefetchDeletes(pending.changes());

@@ -15,6 +15,7 @@ public enum MemoryUse {
     UNIQUE_KEYS(Kind.REVOCABLE, 10, "the unique keys of unflushed rows"),
     DELETE_FILE_CACHE(Kind.REVOCABLE, 2, "the deleted row ids of bulk commits"),
 
+    STORED_SETS(Kind.REVOCABLE, 12, "the deletion masks and row ids of files"),
     MESSAGES(Kind.SESSION, 40, "large messages and unnamed statements"),
     QUERY_VALUES(Kind.SESSION, 20, "the values of running queries"),
     SESSION_STATE(Kind.SESSION, 15, "savepoints and settings"),

@@ -7,6 +7,7 @@ import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
@@ -21,11 +22,13 @@ import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.FoldWriter;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +50,7 @@ final class DatabaseCompactor {
         FLUSH,
         COMPACT,
         MATERIALIZE,
+        FOLD,
         INDEX,
         REFRESH,
         PROJECTION_BUILD,
@@ -57,6 +61,7 @@ final class DatabaseCompactor {
                 case SEAL, FLUSH -> "a flush";
                 case COMPACT -> "a compaction";
                 case MATERIALIZE -> "a materialization";
+                case FOLD -> "a fold";
                 case INDEX -> "an index build";
                 case REFRESH -> "a projection refresh";
                 case PROJECTION_BUILD -> "a projection build";
@@ -76,6 +81,7 @@ final class DatabaseCompactor {
     private record PreparedRewrite(Supplier<TransactionChanges> writer, boolean isPurge, Runnable releasePin) {}
 
     private static final TaskKey SEAL_KEY = new TaskKey(TaskKind.SEAL, 0);
+    private static final TaskKey FOLD_KEY = new TaskKey(TaskKind.FOLD, 0);
     private static final TaskKey COMPACT_KEY = new TaskKey(TaskKind.COMPACT, 0);
     private static final TaskKey MATERIALIZE_KEY = new TaskKey(TaskKind.MATERIALIZE, 0);
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseCompactor.class);
@@ -97,15 +103,22 @@ final class DatabaseCompactor {
     /** The owner's limit counts only up to this multiple of this node's, whose heap holds the rows too. */
     private static final int MAX_LIMIT_RATIO = 2;
 
-    private static final class TableProgress {
+    /** Id sets and deletion masks stay in the heap up to this share of the owner's limit on unflushed rows. */
+    private static final int FOLD_BUDGET_DIVISOR = 16;
+
+    private static class TaskDelays {
         final Map<TaskKey, Long> blockedUntilNanos = new ConcurrentHashMap<>();
+
+        /** The pause after the next compaction that full storage refuses. */
+        volatile long fullStorageDelayNanos = RETRY_DELAY.toNanos();
+    }
+
+    private static final class TableProgress extends TaskDelays {
         final ProjectionScheduler projections;
         long openBytes;
         long tailChangeNanos;
         long nextPartialInspectionNanos = Long.MIN_VALUE;
         final Map<Long, Long> sealedNanosByRowId = new HashMap<>();
-        /** The pause after the next compaction that full storage refuses. */
-        volatile long fullStorageDelayNanos = RETRY_DELAY.toNanos();
 
         /** The last snapshot in which no compaction was due. */
         volatile @Nullable TableSnapshot settled;
@@ -151,6 +164,7 @@ final class DatabaseCompactor {
 
     private final Database database;
     private final CompactionPolicy policy;
+    private final FoldPolicy foldPolicy = new FoldPolicy();
     private final RewritePool flushPool;
     private final RewritePool compactionPool;
     private final RewritePool indexPool;
@@ -161,6 +175,10 @@ final class DatabaseCompactor {
     private final Ticker ticker;
     private final ClusterFormat clusterFormat;
     private final long maxTailBytes;
+
+    /** For the folds, of which the whole database has one at a time. */
+    private final TaskDelays foldProgress = new TaskDelays();
+
     private final AtomicLong committedVersion = new AtomicLong();
     private Map<Long, TableProgress> tables = Map.of();
     private long inspectedVersion = -1;
@@ -219,6 +237,35 @@ final class DatabaseCompactor {
             inspectedVersion = state.getVersion();
             inspectedFormatVersion = formatVersion;
             tables.forEach((tableId, progress) -> inspectTable(state, tableId, progress));
+            if (isBlocked(FOLD_KEY, foldProgress) || chooseFold(state).isPresent()) {
+                startTask(List.of(FOLD_KEY), foldProgress, () -> {
+                    foldSets();
+                    return false;
+                });
+            }
+        }
+    }
+
+    private Optional<FoldPolicy.Choice> chooseFold(DatabaseState state) {
+        return clusterFormat.allowsFeature(FormatFeature.DELETE_RUNS)
+                ? foldPolicy.chooseFold(state, database.getMaxTailBytes() / FOLD_BUDGET_DIVISOR)
+                : Optional.empty();
+    }
+
+    /** Commits the next fold in the newest state. */
+    private void foldSets() {
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
+            DatabaseState state = snapshot.getState();
+            chooseFold(state).ifPresent(choice -> {
+                commitChanges(getPool(TaskKind.FOLD)
+                        .writeFiles(() -> FoldWriter.writeFold(state, choice.tableId(), choice.files())));
+                foldPolicy.recordFold(choice);
+            });
+        } catch (WharfException exception) {
+            // A compaction has replaced one of the files.
+            if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                throw exception;
+            }
         }
     }
 
@@ -382,7 +429,7 @@ final class DatabaseCompactor {
     }
 
     /** @param task returns whether the next task of its kind should wait for as long as this one took */
-    private void startTask(List<TaskKey> keys, TableProgress progress, BooleanSupplier task) {
+    private void startTask(List<TaskKey> keys, TaskDelays progress, BooleanSupplier task) {
         TaskKind kind = keys.getFirst().kind();
         workPending = true;
         if (isBlocked(keys.getFirst(), progress)) {
@@ -422,7 +469,7 @@ final class DatabaseCompactor {
 
     private RewritePool getPool(TaskKind kind) {
         return switch (kind) {
-            case SEAL, FLUSH, REFRESH -> flushPool;
+            case SEAL, FLUSH, FOLD, REFRESH -> flushPool;
             case COMPACT -> compactionPool;
             case MATERIALIZE -> materializationPool;
             case INDEX -> indexPool;
@@ -447,7 +494,7 @@ final class DatabaseCompactor {
                                 || refusal.getSqlState() == SqlState.OUT_OF_MEMORY));
     }
 
-    private boolean isBlocked(TaskKey key, TableProgress progress) {
+    private boolean isBlocked(TaskKey key, TaskDelays progress) {
         return ticker.read() < progress.blockedUntilNanos.getOrDefault(key, Long.MIN_VALUE);
     }
 

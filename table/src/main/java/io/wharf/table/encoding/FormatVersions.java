@@ -11,6 +11,7 @@ public final class FormatVersions {
     public static final int INDEX_PART = 1;
     public static final int ROW_BATCH = 3;
     public static final int ROW_ID_SET = 1;
+    public static final int STORED_SET = 1;
     public static final int KEY_INDEX = 1;
     public static final int OBJECT_TRAILER = 1;
 

@@ -11,7 +11,7 @@ import java.util.List;
  * {@code b} stands for id {@code wordIndex * 64 + b}. A contiguous range needs no arrays. The rank of an id is the number
  * of smaller ids in the set.
  */
-public final class RowIdSet {
+public final class RowIdSet implements RowIds {
     private static final long[] NO_LONGS = {};
     private static final int[] NO_RANKS = {};
     public static final RowIdSet EMPTY = createRange(0, 0);
@@ -47,10 +47,12 @@ public final class RowIdSet {
         return unionAll(sets.subList(0, middle)).union(unionAll(sets.subList(middle, sets.size())));
     }
 
+    @Override
     public int size() {
         return size;
     }
 
+    @Override
     public long getHeapBytes() {
         return (long) words.length * (2 * Long.BYTES + Integer.BYTES);
     }
@@ -59,11 +61,12 @@ public final class RowIdSet {
         return size == 0;
     }
 
+    @Override
     public long getFirstId() {
         return firstId;
     }
 
-    /** Returns the greatest id plus one. */
+    @Override
     public long getEndId() {
         return endId;
     }
@@ -110,7 +113,7 @@ public final class RowIdSet {
         return slot + 1 < words.length && wordIndexes[slot + 1] >= wordIndex ? slot + 1 : findSlot(wordIndex);
     }
 
-    /** Returns the number of ids below {@code id}. */
+    @Override
     public int getRank(long id) {
         int slot = findSlot(id >>> 6);
         if (slot == getSlotCount()) {
@@ -120,7 +123,7 @@ public final class RowIdSet {
         return getSlotRank(slot) + Long.bitCount(lowerBits);
     }
 
-    /** Returns the rank of {@code id}, or -1 if the set does not have it. */
+    @Override
     public int findRank(long id) {
         if (id < firstId || id >= endId) {
             return -1;
@@ -130,12 +133,12 @@ public final class RowIdSet {
         return (word >>> id & 1) == 0 ? -1 : getSlotRank(slot) + Long.bitCount(word & ((1L << id) - 1));
     }
 
-    /** Returns the id that has {@code rank}. */
+    @Override
     public long getId(int rank) {
         return isRange() ? firstId + rank : selectInSlot(findSlotOfRank(rank), rank);
     }
 
-    /** Adds to {@code output} the ids that have the ascending {@code selectedRanks}. */
+    @Override
     public void selectIds(int[] selectedRanks, Builder output) {
         int slot = 0;
         for (int rank : selectedRanks) {
@@ -165,7 +168,7 @@ public final class RowIdSet {
         return builder.build();
     }
 
-    /** Returns the set with {@code 64 * wordCount} added to each id. */
+    @Override
     public RowIdSet shiftByWords(long wordCount) {
         long offset = wordCount * Long.SIZE;
         return new RowIdSet(
@@ -177,6 +180,16 @@ public final class RowIdSet {
                         .toArray(),
                 words,
                 ranks);
+    }
+
+    @Override
+    public void visitParts(RangeFilter filter, PartVisitor visitor) {
+        visitor.visitPart(this, 0);
+    }
+
+    /** Returns whether an id is in {@code [fromId, toId)}. */
+    public boolean intersectsRange(long fromId, long toId) {
+        return getRank(fromId) < getRank(toId);
     }
 
     public RowIdSet union(RowIdSet other) {

@@ -2,12 +2,13 @@ package io.wharf.table.index;
 
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
-import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.RowIds;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableCounters;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.state.ChangeApplier;
 import io.wharf.table.state.RowIdCounters;
+import io.wharf.table.state.SegmentSetEncoding;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
@@ -21,14 +22,13 @@ import org.jspecify.annotations.Nullable;
  * Lets a clone or a restored table share the runs of its source. Its files then keep the row ids that they have there, plus one
  * offset, which places them above all ids that the target has assigned.
  */
-public record SharedIndexes(
-        TableCounters sourceCounters, Map<String, RowIdSet> rowIdsByObjectKey, TableIndexes indexes) {
+public record SharedIndexes(TableCounters sourceCounters, Map<String, RowIds> rowIdsByObjectKey, TableIndexes indexes) {
     /** Returns null if {@code source} has no runs. */
     public static @Nullable SharedIndexes tryShareIndexes(TableState source) {
         if (!source.getIndexes().hasContent()) {
             return null;
         }
-        Map<String, RowIdSet> rowIdsByObjectKey = new HashMap<>();
+        Map<String, RowIds> rowIdsByObjectKey = new HashMap<>();
         for (TableSegment segment : source.getTree().listSegments(0, RowIdSpace.STAGED.firstId)) {
             if (segment.getRows() instanceof StoredFile file) {
                 rowIdsByObjectKey.put(file.getObjectKey(), file.getRowIds());
@@ -40,9 +40,9 @@ public record SharedIndexes(
     /** Adds the runs to {@code write} if that has a shared file, whose source version protects them from garbage collection too. */
     public void encodeInto(TableWrite.Builder write) {
         for (SegmentRecord.Builder file : write.getFilesBuilderList()) {
-            RowIdSet rowIds = rowIdsByObjectKey.get(file.getFile().getObject().getKey());
+            RowIds rowIds = rowIdsByObjectKey.get(file.getFile().getObject().getKey());
             if (rowIds != null) {
-                file.setRowIds(rowIds.encodeSet());
+                SegmentSetEncoding.encodeIds(rowIds, file);
                 write.setSourceCounters(sourceCounters);
             }
         }
@@ -53,14 +53,14 @@ public record SharedIndexes(
 
     /** Adds to {@code emptyTable} the runs of {@code write}, and those of its files that have row ids. */
     public static TableState addSharedFiles(TableStorage storage, TableState emptyTable, TableWrite write) {
-        List<SegmentRecord> files = write.getFilesList().stream()
-                .filter(file -> !file.getRowIds().isEmpty())
+        List<SegmentRecord> files =
+                write.getFilesList().stream().filter(SegmentSetEncoding::hasIds).toList();
+        List<RowIds> sourceIds = files.stream()
+                .map(file -> SegmentSetEncoding.decodeIds(storage, file))
                 .toList();
-        List<RowIdSet> sourceIds =
-                files.stream().map(file -> RowIdSet.decodeSet(file.getRowIds())).toList();
         RowIdCounters counters = emptyTable.getCounters();
         long wordOffset = 0;
-        for (RowIdSet rowIds : sourceIds) {
+        for (RowIds rowIds : sourceIds) {
             long nextId = counters.getNextId(RowIdSpace.findSpace(rowIds.getFirstId()));
             wordOffset = Math.max(wordOffset, Math.ceilDiv(nextId - rowIds.getFirstId(), Long.SIZE));
         }
@@ -76,7 +76,7 @@ public record SharedIndexes(
                                     .build(),
                             sourceIds.get(index).shiftByWords(wordOffset),
                             emptyTable.getKeyColumns()),
-                    TableSegment.decodeMask(file)));
+                    SegmentSetEncoding.decodeMask(storage, file, emptyTable.getChangeCount())));
         }
         long rowIdOffset = wordOffset * Long.SIZE;
         RowIdCounters source = TableState.decodeCounters(write.getSourceCounters());

@@ -14,6 +14,7 @@ import io.wharf.table.SegmentData;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.proto.PartialRowsRecord;
+import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.ArrayList;
@@ -29,9 +30,19 @@ public final class PartialRowEncoding {
 
     private PartialRowEncoding() {}
 
-    /** Encodes uncommitted rows. Each names its base by its {@link PartialRow#replacedRowId}, which a rewrite before the commit keeps. */
-    public static PartialRowsRecord encodeForCommit(List<PartialRow> rows, TableDefinition table) {
-        long[] rowIds = rows.stream().mapToLong(PartialRow::replacedRowId).toArray();
+    /** Encodes uncommitted rows. Each names its base by its {@link PartialRow#replacedRowId}, which a rewrite before the commit keeps; or by its
+     * address in {@code committed}, if its file has stored ids. */
+    public static PartialRowsRecord encodeForCommit(
+            List<PartialRow> rows, TableDefinition table, SegmentTree committed) {
+        long[] rowIds = rows.stream()
+                .mapToLong(PartialRow::replacedRowId)
+                .map(rowId -> {
+                    TableSegment file = committed.hasStoredSets() ? committed.findFloor(rowId) : null;
+                    return file != null && file.hasStoredIds()
+                            ? file.getFirstRowId() + file.getRows().getRowIds().findRank(rowId)
+                            : rowId;
+                })
+                .toArray();
         return encodeRows(rows, table, new LongVector(SqlType.BIGINT, rowIds.length, null, rowIds))
                 .build();
     }
@@ -45,8 +56,12 @@ public final class PartialRowEncoding {
         return decoded.values.createRows((rowIndex, columns, values) -> {
             long rowId = decoded.bases.getLong(rowIndex);
             TableSegment segment = table.getTree().findFloor(rowId);
-            int position = segment == null ? -1 : segment.getRows().getRowIds().findRank(rowId);
-            if (segment == null || position < 0) {
+            int position = segment == null
+                    ? -1
+                    : segment.hasStoredIds()
+                            ? (int) (rowId - segment.getFirstRowId())
+                            : segment.getRows().getRowIds().findRank(rowId);
+            if (segment == null || position < 0 || position >= segment.getRowCount()) {
                 throw new WharfException(
                         SqlState.DATA_CORRUPTED,
                         "commit updates row id %d, which table %s does not have"

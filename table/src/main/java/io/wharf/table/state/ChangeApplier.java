@@ -22,8 +22,8 @@ import io.wharf.table.partial.RowResolver;
 import io.wharf.table.projection.state.ProjectionEdits;
 import io.wharf.table.projection.state.ProjectionWrites;
 import io.wharf.table.proto.DataFileDescriptor;
+import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.IndexEdit;
-import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -32,7 +32,6 @@ import io.wharf.table.proto.TransactionChanges;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /** Applies a valid commit to a state. The result depends on nothing else, so all nodes assign the same row ids. */
@@ -54,6 +53,13 @@ public final class ChangeApplier {
         for (Rewrite rewrite : changes.getRewritesList()) {
             state = state.withCommittedTable(
                     applyRewrite(state.getStorage(), state.getTableState(rewrite.getTableId()), rewrite));
+        }
+        for (Fold fold : changes.getFoldsList()) {
+            state = state.withCommittedTable(Folds.applyFold(
+                            state.getStorage(), state.getTableState(fold.getTableId()), fold)
+                    .orElseThrow(() -> new WharfException(
+                            SqlState.DATA_CORRUPTED,
+                            "commit folds sets that table %d does not have".formatted(fold.getTableId()))));
         }
         for (long tableId : changes.getSealedTableIdsList()) {
             TableState table = state.findTableState(tableId);
@@ -91,32 +97,9 @@ public final class ChangeApplier {
                         .toList();
     }
 
-    /** Returns {@code table} without the rows that {@code write} deletes, or empty if one of them is not live. */
-    static Optional<TableState> applyDeletes(TableStorage storage, TableState table, TableWrite write) {
-        Optional<TableState> result = Optional.of(table);
-        RowIdSet restoredIds = RowIdSet.decodeSet(write.getRestoredRowIds());
-        for (ObjectReference file : write.getDeleteFilesList()) {
-            result = result.flatMap(state -> state.deleteIds(storage.loadDeleteFile(file), restoredIds));
-        }
-        return write.getDeletedRowIds().isEmpty()
-                ? result
-                : result.flatMap(state -> state.deleteIds(RowIdSet.decodeSet(write.getDeletedRowIds())));
-    }
-
-    /** Returns the number of rows that {@link #applyDeletes} deletes. */
-    static long countDeletedRows(TableStorage storage, TableWrite write) {
-        long rowCount = RowIdSet.decodeSet(write.getDeletedRowIds()).size();
-        RowIdSet restoredIds = RowIdSet.decodeSet(write.getRestoredRowIds());
-        for (ObjectReference file : write.getDeleteFilesList()) {
-            RowIdSet ids = storage.loadDeleteFile(file).getIds();
-            rowCount +=
-                    ids.size() - restoredIds.size() + restoredIds.subtract(ids).size();
-        }
-        return rowCount;
-    }
-
     private static TableState applyWrite(TableStorage storage, TableState original, TableWrite write) {
-        TableState table = applyDeletes(storage, original.countChange(), write)
+        TableState table = new CommittedDeletes(storage, write)
+                .applyDeletes(original.countChange())
                 .orElseThrow(() -> new WharfException(
                         SqlState.DATA_CORRUPTED,
                         "commit deletes a row of table %s that is not live"
@@ -129,9 +112,12 @@ public final class ChangeApplier {
         table = table.withProjections(ProjectionWrites.applyDelta(table, write));
         table = write.hasSourceCounters() ? SharedIndexes.addSharedFiles(storage, table, write) : table;
         for (SegmentRecord file : write.getFilesList()) {
-            if (file.getRowIds().isEmpty()) {
+            if (!SegmentSetEncoding.hasIds(file)) {
                 table = table.appendFile(
-                        RowIdSpace.BULK, storage, detachDescriptor(file), TableSegment.decodeMask(file));
+                        RowIdSpace.BULK,
+                        storage,
+                        detachDescriptor(file),
+                        SegmentSetEncoding.decodeMask(storage, file, table.getChangeCount()));
             }
         }
         table = write.getInlineRows().isEmpty() ? table : appendInlineRows(table, write);
@@ -176,6 +162,9 @@ public final class ChangeApplier {
 
     /** Replaces the inputs with the outputs, in which the rows that were deleted during the rewrite are masked. */
     private static TableState applyRewrite(TableStorage storage, TableState table, Rewrite rewrite) {
+        if (rewrite.hasPositions()) {
+            return PositionedRewrites.applyRewrite(storage, table, rewrite);
+        }
         if (!ChangeValidator.areInputsPresent(table, rewrite.getInputsList())) {
             return SegmentRealignment.applyRewrite(storage, table, rewrite);
         }

@@ -13,6 +13,7 @@ import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.projection.state.ProjectionEdits;
 import io.wharf.table.projection.state.ProjectionWrites;
+import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.RelationPrecondition;
@@ -63,6 +64,12 @@ public final class ChangeValidator {
                 return new ChangeCheck.Conflict("concurrent rewrite of the same segments");
             }
         }
+        for (Fold fold : changes.getFoldsList()) {
+            if (Folds.applyFold(state.getStorage(), altered.getTableState(fold.getTableId()), fold)
+                    .isEmpty()) {
+                return new ChangeCheck.Conflict("concurrent rewrite or fold of the same files");
+            }
+        }
         for (IndexEdit edit : changes.getIndexEditsList()) {
             if (!IndexEdits.isApplicable(altered.getTableState(edit.getTableId()), edit)) {
                 return new ChangeCheck.Conflict("concurrent change of the same index");
@@ -78,6 +85,11 @@ public final class ChangeValidator {
             if (committed != null && committed.getCounters().fencesAnyVersion(write.getBaseVersionsList())) {
                 return new ChangeCheck.Conflict(CONCURRENT_VACUUM);
             }
+            // A rewrite or a fold leaves the change count as it is.
+            if (new CommittedDeletes(state.getStorage(), write)
+                    .needsRevalidation(altered.getTableState(write.getTableId()))) {
+                return REVALIDATE;
+            }
             if (committed != null
                     && committed.getChangeCount() != write.getValidated().getChangeCount()) {
                 ChangeCheck check = checkWrite(state.getStorage(), altered.getTableState(write.getTableId()), write);
@@ -87,7 +99,12 @@ public final class ChangeValidator {
             }
             TableState table = altered.getTableState(write.getTableId());
             if (!table.getProjections().isEmpty()) {
-                ProjectionWrites.checkDelta(table, write, ChangeApplier.countDeletedRows(state.getStorage(), write));
+                ProjectionWrites.checkDelta(table, write, new CommittedDeletes(state.getStorage(), write).countRows());
+            }
+        }
+        for (Rewrite rewrite : changes.getRewritesList()) {
+            if (PositionedRewrites.needsRebase(altered.getTableState(rewrite.getTableId()), rewrite)) {
+                return REVALIDATE;
             }
         }
         return VALID;
@@ -168,7 +185,7 @@ public final class ChangeValidator {
         if (!write.getDeleteFilesList().stream().allMatch(storage::isDeleteFileLoaded)) {
             return REVALIDATE;
         }
-        if (ChangeApplier.applyDeletes(storage, table, write).isEmpty()) {
+        if (new CommittedDeletes(storage, write).applyDeletes(table).isEmpty()) {
             return new ChangeCheck.Conflict(CONCURRENT_UPDATE);
         }
         ChangeCheck check = table.hasPrimaryKey() && !write.getInlineRows().isEmpty()
@@ -186,9 +203,11 @@ public final class ChangeValidator {
             for (RowIdSpace space : RowIdSpace.COMMITTED) {
                 for (TableSegment segment :
                         table.getTree().listSegments(validated.getNextId(space), space.endId, range)) {
+                    if (segment.getRows() instanceof StoredFile) {
+                        return true;
+                    }
                     int firstPosition = segment.findFirstPositionAddedSince(validated);
-                    if (segment.getRows() instanceof StoredFile
-                            || segment.getRowCount() - firstPosition > MAX_COMPARED_KEY_COUNT) {
+                    if (segment.getRowCount() - firstPosition > MAX_COMPARED_KEY_COUNT) {
                         return true;
                     }
                     KeyLookup keys = newKeys.computeIfAbsent(

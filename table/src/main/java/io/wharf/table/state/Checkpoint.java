@@ -18,7 +18,7 @@ import io.wharf.table.encoding.DefinitionMigration;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
-import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.RowIds;
 import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.index.IndexChunks;
 import io.wharf.table.partial.PartialRow;
@@ -120,6 +120,7 @@ public final class Checkpoint {
                         objectsByHash);
                 chunksByTableId.put(definition.id(), chunks);
                 relation.setCounters(table.encodeCounters());
+                RecentDeleteChunks.writeChunks(table.getTree(), indexChunkStore, relation);
                 relation.addAllIndexes(IndexChunks.writeIndexes(table.getIndexes(), indexChunkStore));
                 relation.addAllProjections(ProjectionChunks.writeProjections(table.getProjections(), indexChunkStore));
                 if (relation.getIndexesCount() > 0 || table.getDefinition().hasUniqueIndex()) {
@@ -132,7 +133,9 @@ public final class Checkpoint {
         if (chunksByTableId.values().stream().anyMatch(chunks -> chunks.table().usesPartialRows())) {
             root.setFormatVersion(FormatVersions.CHECKPOINT_WITH_PARTIAL_ROWS);
         }
-        if (root.getRelationsOrBuilderList().stream().anyMatch(relation -> relation.getProjectionsCount() > 0)) {
+        if (root.getRelationsOrBuilderList().stream().anyMatch(relation -> relation.getProjectionsCount() > 0)
+                || chunksByTableId.values().stream()
+                        .anyMatch(chunks -> chunks.table().getTree().hasStoredSets())) {
             root.setFormatVersion(FormatVersions.LATEST_CHECKPOINT);
         }
         return new Checkpoint(root.build(), chunksByTableId);
@@ -191,6 +194,7 @@ public final class Checkpoint {
         List<ObjectReference> chunks = new ArrayList<>();
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
             chunks.addAll(relation.getChunksList());
+            chunks.addAll(relation.getRecentDeleteChunksList());
             IndexChunks.visitChunks(relation.getIndexesList(), (_, chunk) -> chunks.add(chunk));
             ProjectionChunks.visitChunks(relation.getProjectionsList(), (_, chunk) -> chunks.add(chunk));
         }
@@ -206,6 +210,9 @@ public final class Checkpoint {
         for (StateCheckpoint.Relation relation : root.getRelationsList()) {
             IndexChunks.visitChunks(relation.getIndexesList(), objectsByHash::put);
             ProjectionChunks.visitChunks(relation.getProjectionsList(), objectsByHash::put);
+            for (int index = 0; index < relation.getRecentDeleteChunkHashesCount(); index++) {
+                objectsByHash.put(relation.getRecentDeleteChunkHashes(index), relation.getRecentDeleteChunks(index));
+            }
             for (int index = 0; index < relation.getChunkHashesCount(); index++) {
                 objectsByHash.put(relation.getChunkHashes(index), relation.getChunks(index));
             }
@@ -237,10 +244,16 @@ public final class Checkpoint {
         TableProjections projections =
                 ProjectionChunks.readProjections(table.getProjections(), relation.getProjectionsList(), readChunks);
         budget.addBytes(projections.computePendingBytes() + projections.computeMetadataBytes());
+        SegmentTree tree = SegmentTree.createTree(SegmentRealignment.removeOverlaps(
+                table, chunks.stream().flatMap(List::stream).toList()));
+        for (CheckpointChunk chunk : readChunks.apply(relation.getRecentDeleteChunksList())) {
+            long oldBytes = tree.getMetadataBytes();
+            tree = RecentDeleteChunks.applyChunk(tree, chunk);
+            budget.addBytes(tree.getMetadataBytes() - oldBytes);
+        }
         return table.withIndexes(table.getIndexes().addContent(indexes, 0))
                 .withProjections(projections)
-                .withTree(SegmentTree.createTree(SegmentRealignment.removeOverlaps(
-                        table, chunks.stream().flatMap(List::stream).toList())));
+                .withTree(tree);
     }
 
     private static CheckpointChunk readChunk(TableStorage storage, ObjectReference object) {
@@ -286,9 +299,10 @@ public final class Checkpoint {
     }
 
     static SegmentRecord encodeSegment(TableDefinition table, TableSegment segment) {
-        SegmentRecord.Builder stored = SegmentRecord.newBuilder()
-                .setRowIds(segment.getRows().getRowIds().encodeSet())
-                .setDeletedPositions(segment.getMask().toPositions().encodeSet());
+        SegmentRecord.Builder stored = SegmentRecord.newBuilder();
+        SegmentSetEncoding.encodeIds(segment.getRows().getRowIds(), stored);
+        SegmentSetEncoding.encodeMask(segment.getMask(), stored);
+
         switch (segment.getRows()) {
             case StoredFile file -> stored.setFile(file.getDescriptor());
             case MemoryChunk rows -> {
@@ -313,11 +327,13 @@ public final class Checkpoint {
     }
 
     static TableSegment decodeSegment(TableStorage storage, TableState table, SegmentRecord stored) {
-        return new TableSegment(decodeRows(storage, table, stored), TableSegment.decodeMask(stored));
+        return new TableSegment(
+                decodeRows(storage, table, stored),
+                SegmentSetEncoding.decodeMask(storage, stored, table.getChangeCount()));
     }
 
     private static SegmentRows decodeRows(TableStorage storage, TableState table, SegmentRecord stored) {
-        RowIdSet rowIds = RowIdSet.decodeSet(stored.getRowIds());
+        RowIds rowIds = SegmentSetEncoding.decodeIds(storage, stored);
         if (stored.hasFile()) {
             return new StoredFile(storage, stored.getFile(), rowIds, table.getKeyColumns());
         }

@@ -3,19 +3,16 @@ package io.wharf.table.state;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
-import io.wharf.table.encoding.RowIdSet;
-import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
-import java.util.List;
 
 /** Predicts the state after an announced bulk write, so that a node can prepare what it derives from the rows. */
 public final class CommitPreview {
     private CommitPreview() {}
 
     /**
-     * Returns {@code state} with the data files and delete files of {@code changes} applied as uncommitted writes. Nothing
+     * Returns {@code state} with the data files and the deletes of {@code changes} applied as uncommitted writes. Nothing
      * is validated, so the result can have duplicate keys and must not serve a query.
      */
     public static DatabaseSnapshot applyFiles(DatabaseState state, TransactionChanges changes) {
@@ -32,15 +29,14 @@ public final class CommitPreview {
     }
 
     private static TableState applyWrite(TableStorage storage, TableState original, TableWrite write) {
-        TableState table = original;
-        for (ObjectReference file : write.getDeleteFilesList()) {
-            RowIdSet ids = storage.loadDeleteFile(file).getIds();
-            List<TableSegment> segments = table.getTree().listSegments(ids.getFirstId(), ids.getEndId());
-            segments.replaceAll(segment -> segment.deleteIds(ids));
-            table = table.withTree(table.getTree().replaceSegments(segments));
-        }
+        TableState table = new CommittedDeletes(storage, write).previewDeletes(original);
+
         for (SegmentRecord file : write.getFilesList()) {
-            table = table.appendFile(RowIdSpace.STAGED, storage, file.getFile(), TableSegment.decodeMask(file));
+            table = table.appendFile(
+                    RowIdSpace.STAGED,
+                    storage,
+                    file.getFile(),
+                    SegmentSetEncoding.decodeMask(storage, file, table.getChangeCount()));
         }
         return table;
     }

@@ -12,9 +12,11 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.cache.NewFiles;
 import io.wharf.table.cache.PrefetchSelection;
+import io.wharf.table.deletes.StoredSetCache;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.projection.state.TableProjections;
+import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -180,7 +182,7 @@ public final class DatabaseState implements DatabaseSnapshot {
 
     /** Decides, without I/O, whether {@code changes} may be applied. They come from an ancestor of this state. */
     public ChangeCheck checkChanges(TransactionChanges changes) {
-        return ChangeValidator.checkChanges(this, changes);
+        return StoredSetCache.callWithoutReads(() -> ChangeValidator.checkChanges(this, changes));
     }
 
     /**
@@ -188,12 +190,13 @@ public final class DatabaseState implements DatabaseSnapshot {
      * unless {@link #prefetchDeletes} has.
      */
     public DatabaseState applyChanges(TransactionChanges changes) {
-        return ChangeApplier.applyChanges(this, changes);
+        return StoredSetCache.callWithoutReads(() -> ChangeApplier.applyChanges(this, changes));
     }
 
     /**
      * Loads the delete files of {@code changes} and merges them with this state's masks ahead of time. Checking and
-     * applying {@code changes} to a descendant then need no I/O, and take time in what changed since this state.
+     * applying {@code changes} to a descendant then need no I/O, and take time in what changed since this state. It also loads
+     * the new stored sets, if they are small.
      *
      * @return a list that keeps the files loaded until it is cleared or unreachable
      */
@@ -202,18 +205,25 @@ public final class DatabaseState implements DatabaseSnapshot {
         List<Object> retentions = new ArrayList<>();
         for (TableWrite write : changes.getWritesList()) {
             TableState table = tables.get(write.getTableId());
+            new CommittedDeletes(getStorage(), write).prefetchLayers();
             for (ObjectReference object : write.getDeleteFilesList()) {
                 DeleteFile file = getStorage().loadDeleteFile(object);
                 retentions.add(getStorage().retainDeleteFile(object, file));
-                if (table != null) {
+                if (table != null && !table.getTree().hasStoredSets()) {
                     table.prepareDeletes(file);
                 }
+            }
+        }
+        for (Fold fold : changes.getFoldsList()) {
+            TableState table = tables.get(fold.getTableId());
+            if (table != null) {
+                Folds.prefetchSets(getStorage(), table, fold);
             }
         }
         return retentions;
     }
 
-    /** Returns the data files, key indexes, index parts and projection parts that this state refers to. */
+    /** Returns the data files, stored sets, key indexes, index parts and projection parts that this state refers to. */
     public List<ObjectReference> listObjects() {
         return listObjectsChangedFrom(createEmpty(getStorage(), scope.databasePrefix()));
     }
@@ -235,6 +245,7 @@ public final class DatabaseState implements DatabaseSnapshot {
                     StoredFile.addObjects(file.getDescriptor(), objects);
                 }
                 segment.getRows().addBaseObjects(objects);
+                segment.addSetObjects(objects);
             }
         });
         return objects;

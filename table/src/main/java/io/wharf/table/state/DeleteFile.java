@@ -1,18 +1,20 @@
 package io.wharf.table.state;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.table.deletes.SparseBitmap;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.RowIds;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The ids in a delete file. For each segment it remembers the last mask that it was merged into and the result, so that
+ * The ids in a delete file, which only tables without stored sets accept. For each segment it remembers the last mask that it was merged into and the result, so that
  * merging it into a later version of that mask costs only the pages that changed. A node can thus do the work for
  * millions of rows before the commit, off the threads that order and apply commits. Thread-safe.
  */
 public final class DeleteFile {
     /** {@code merged} is the union of {@code original} and {@code positions}, the deleted rows among {@code rowIds}. */
-    private record Merge(RowIdSet rowIds, PagedMask positions, PagedMask original, PagedMask merged) {}
+    private record Merge(RowIds rowIds, SparseBitmap positions, SparseBitmap original, SparseBitmap merged) {}
 
     private final RowIdSet ids;
     private final Map<Long, Merge> mergesByFirstRowId = new ConcurrentHashMap<>();
@@ -37,16 +39,15 @@ public final class DeleteFile {
     /** Returns, and remembers, the union of the segment's mask and this file's rows. */
     @CanIgnoreReturnValue
     PagedMask mergeWithMask(TableSegment segment) {
-        RowIdSet rowIds = segment.getRows().getRowIds();
+        RowIds rowIds = segment.getRows().getRowIds();
         Merge previous = mergesByFirstRowId.get(segment.getFirstRowId());
         if (previous == null || previous.rowIds != rowIds) {
-            PagedMask positions =
-                    segment.withMask(PagedMask.EMPTY).deleteIds(ids).getMask();
-            previous = new Merge(rowIds, positions, PagedMask.EMPTY, positions);
+            SparseBitmap positions = TableSegment.findPositions(rowIds, ids);
+            previous = new Merge(rowIds, positions, SparseBitmap.EMPTY, positions);
         }
-        PagedMask merged = segment.getMask().unionIncrementally(previous.positions, previous.original, previous.merged);
-        mergesByFirstRowId.put(
-                segment.getFirstRowId(), new Merge(rowIds, previous.positions, segment.getMask(), merged));
-        return merged;
+        SparseBitmap recent = segment.getMask().getRecent();
+        SparseBitmap merged = recent.unionIncrementally(previous.positions, previous.original, previous.merged);
+        mergesByFirstRowId.put(segment.getFirstRowId(), new Merge(rowIds, previous.positions, recent, merged));
+        return segment.getMask().withRecent(merged);
     }
 }

@@ -1,43 +1,62 @@
 package io.wharf.table.state;
 
 import io.wharf.table.DeletionMask;
-import io.wharf.table.encoding.RowIdSet;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.wharf.table.deletes.MaskLayer;
+import io.wharf.table.deletes.PageLoads;
+import io.wharf.table.deletes.SparseBitmap;
+import io.wharf.table.deletes.StoredPositions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A deletion mask in copy-on-write pages, so that a change copies the page table and only the pages that it touches. */
+/**
+ * A deletion mask: the <b>recent</b> positions, which are in the heap, and any number of {@link MaskLayer layers} in storage. All of
+ * these are pairwise disjoint. So the count needs no read, and a difference reads only the layers that differ.
+ */
 public final class PagedMask implements DeletionMask {
-    public static final PagedMask EMPTY = new PagedMask(new long[0][], 0, null);
+    private static final MaskLayer[] NO_LAYERS = {};
 
-    private static final int WORDS_PER_PAGE = 64;
-    private static final long[] ZERO_PAGE = new long[WORDS_PER_PAGE];
+    public static final PagedMask EMPTY = new PagedMask(SparseBitmap.EMPTY, NO_LAYERS, null);
 
-    private final long[][] pages;
+    private final SparseBitmap recent;
+
+    /** The uncommitted ones are last. */
+    private final MaskLayer[] layers;
+
     private final int deletedCount;
     private final @Nullable SharedPages shared;
     private final long heapBytes;
 
     /** A mask stops sharing once it differs from {@code origin} in half of its size, or it would retain the replaced pages. */
-    private PagedMask(long[][] pages, int deletedCount, @Nullable SharedPages origin) {
-        this.pages = pages;
-        this.deletedCount = deletedCount;
-        long changedBytes = origin == null || pages == origin.pages ? 0 : measurePages(pages, origin.pages);
-        this.shared = origin != null && changedBytes <= origin.heapBytes / 2 ? origin : null;
-        this.heapBytes = shared != null ? changedBytes : measurePages(pages, new long[0][]);
-    }
-
-    private static long measurePages(long[][] pages, long[][] excludedPages) {
-        long wordCount = pages.length;
-        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-            long[] page = pages[pageIndex];
-            wordCount += page == ZERO_PAGE || page == getPage(excludedPages, pageIndex) ? 0 : WORDS_PER_PAGE;
+    private PagedMask(SparseBitmap recent, MaskLayer[] layers, @Nullable SharedPages origin) {
+        this.recent = recent;
+        this.layers = layers;
+        long changedBytes = origin == null ? 0 : recent.measureUnsharedBytes(origin.positions);
+        this.shared =
+                origin != null && 2 * recent.size() > origin.positions.size() && changedBytes <= origin.heapBytes / 2
+                        ? origin
+                        : null;
+        long sizeBytes = shared != null ? changedBytes : recent.getHeapBytes();
+        int count = recent.size();
+        for (MaskLayer layer : layers) {
+            count += layer.size();
+            sizeBytes += layer.getHeapBytes();
         }
-        return wordCount * Long.BYTES;
+        this.deletedCount = count;
+        this.heapBytes = sizeBytes;
     }
 
-    /** Returns the size without {@link #findSharedPages}. */
+    /** Returns a mask that shares its recent positions with the equal results of other calls. */
+    static PagedMask createShared(SparseBitmap recent, List<MaskLayer> layers) {
+        SharedPages shared = recent.isEmpty() ? null : SharedPages.internPages(recent);
+        return shared == null
+                ? EMPTY.withParts(recent, layers)
+                : new PagedMask(shared.positions, layers.toArray(NO_LAYERS), shared);
+    }
+
+    /** Returns the size without {@link #findSharedPages}, and without the cached pages of the layers. */
     long getHeapBytes() {
         return heapBytes;
     }
@@ -47,26 +66,56 @@ public final class PagedMask implements DeletionMask {
         return shared;
     }
 
-    /** Returns a mask that shares its pages with the equal results of other calls. */
-    static PagedMask createFromPositions(RowIdSet positions) {
-        Editor editor = EMPTY.createEditor();
-        for (int slot = 0; slot < positions.getSlotCount(); slot++) {
-            editor.setBits((int) positions.getWordIndex(slot) * Long.SIZE, positions.getWord(slot));
-        }
-        PagedMask mask = editor.build();
-        if (mask.deletedCount == 0) {
-            return mask;
-        }
-        SharedPages shared = SharedPages.internPages(mask.pages, mask.heapBytes);
-        return new PagedMask(shared.pages, mask.deletedCount, shared);
+    public SparseBitmap getRecent() {
+        return recent;
     }
 
-    public RowIdSet toPositions() {
-        RowIdSet.Builder builder = new RowIdSet.Builder();
-        for (int wordIndex = 0; wordIndex < pages.length * WORDS_PER_PAGE; wordIndex++) {
-            builder.addWord(wordIndex, getWord(wordIndex));
+    public List<MaskLayer> getLayers() {
+        return layers.length == 0 ? List.of() : List.of(layers);
+    }
+
+    public int getLayerCount() {
+        return layers.length;
+    }
+
+    public boolean hasSameLayers(PagedMask other) {
+        return Arrays.equals(layers, other.layers);
+    }
+
+    public List<MaskLayer> listUncommittedLayers() {
+        return layers.length == 0
+                ? List.of()
+                : Arrays.stream(layers).filter(MaskLayer::isUncommitted).toList();
+    }
+
+    /** Returns whether a writer that validated at {@code changeCount} has seen every position of the layers as deleted. */
+    boolean hasOnlyLayersUpTo(long changeCount) {
+        for (MaskLayer layer : layers) {
+            if (layer.changeCount() > changeCount) {
+                return false;
+            }
         }
-        return builder.build();
+        return true;
+    }
+
+    /** {@code newRecent} is disjoint from the layers. */
+    @SuppressWarnings(
+            "ReferenceEquality") // An unchanged mask keeps its identity, and a comparison of the content is slow.
+    public PagedMask withRecent(SparseBitmap newRecent) {
+        return newRecent == recent ? this : new PagedMask(newRecent, layers, shared);
+    }
+
+    /** {@code newRecent} and {@code newLayers} are pairwise disjoint. */
+    public PagedMask withParts(SparseBitmap newRecent, List<MaskLayer> newLayers) {
+        MaskLayer[] array = newLayers.toArray(NO_LAYERS);
+        return Arrays.equals(array, layers) ? withRecent(newRecent) : new PagedMask(newRecent, array, shared);
+    }
+
+    /** {@code added} are disjoint from each other and from this mask. */
+    public PagedMask addLayers(List<MaskLayer> added) {
+        List<MaskLayer> allLayers = new ArrayList<>(getLayers());
+        allLayers.addAll(added);
+        return withParts(recent, allLayers);
     }
 
     @Override
@@ -81,7 +130,15 @@ public final class PagedMask implements DeletionMask {
 
     @Override
     public long getWord(int wordIndex) {
-        return getPage(pages, wordIndex / WORDS_PER_PAGE)[wordIndex % WORDS_PER_PAGE];
+        return recent.getWord(wordIndex) | getStoredWord(layers, wordIndex);
+    }
+
+    private static long getStoredWord(MaskLayer[] layers, int wordIndex) {
+        long word = 0;
+        for (MaskLayer layer : layers) {
+            word |= layer.getWord(wordIndex);
+        }
+        return word;
     }
 
     /** Returns the flags of the 64 positions from {@code position}, lowest bit first. */
@@ -90,136 +147,78 @@ public final class PagedMask implements DeletionMask {
         return position % Long.SIZE == 0 ? bits : bits | getWord((position >>> 6) + 1) << -position;
     }
 
+    /** Adds the pages that {@link #getWord} needs to {@code loads}. */
+    public void requestWord(int wordIndex, PageLoads loads) {
+        for (MaskLayer layer : layers) {
+            layer.requestWord(wordIndex, loads);
+        }
+    }
+
+    /** Adds the pages that a difference from {@code other} needs to {@code loads}. */
+    public void requestDifference(PagedMask other, PageLoads loads) {
+        for (MaskLayer layer : layers) {
+            if (other.findLayer(layer.positions()) == null) {
+                layer.positions().requestAllPages(loads);
+            }
+        }
+    }
+
     @Override
     public int[] subtractMask(DeletionMask other) {
         if (other == this) {
             return new int[0];
         }
-        long[][] otherPages = ((PagedMask) other).pages;
         IntArrayList positions = new IntArrayList(Math.max(0, deletedCount - other.getDeletedCount()));
-        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-            long[] page = pages[pageIndex];
-            long[] otherPage = getPage(otherPages, pageIndex);
-            for (int offset = 0; page != otherPage && offset < WORDS_PER_PAGE; offset++) {
-                int firstPosition = (pageIndex * WORDS_PER_PAGE + offset) * Long.SIZE;
-                for (long bits = page[offset] & ~otherPage[offset]; bits != 0; bits &= bits - 1) {
-                    positions.add(firstPosition + Long.numberOfTrailingZeros(bits));
-                }
+        visitDifference((PagedMask) other, (wordIndex, word) -> {
+            for (long bits = word; bits != 0; bits &= bits - 1) {
+                positions.add(wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits));
             }
-        }
+        });
         return positions.size() == positions.elements().length ? positions.elements() : positions.toIntArray();
     }
 
-    /**
-     * Returns the union of this mask and {@code added}, given that {@code knownUnion} is the union of {@code knownMask} and
-     * {@code added}. Only the pages in which this mask differs from {@code knownMask} are computed.
-     */
-    PagedMask unionIncrementally(PagedMask added, PagedMask knownMask, PagedMask knownUnion) {
-        long[][] unionPages = new long[Math.max(pages.length, knownUnion.pages.length)][];
-        int unionCount = knownUnion.deletedCount;
-        for (int pageIndex = 0; pageIndex < unionPages.length; pageIndex++) {
-            long[] page = getPage(pages, pageIndex);
-            long[] knownPage = getPage(knownUnion.pages, pageIndex);
-            unionPages[pageIndex] = knownPage;
-            if (page != getPage(knownMask.pages, pageIndex)) {
-                unionPages[pageIndex] = unionPages(page, getPage(added.pages, pageIndex));
-                unionCount += countBits(unionPages[pageIndex]) - countBits(knownPage);
+    /** Visits the positions in this mask and not in {@code other}. */
+    public void visitDifference(PagedMask other, SparseBitmap.WordVisitor visitor) {
+        if (hasSameLayers(other)) {
+            recent.visitDifference(other.recent, visitor);
+            return;
+        }
+        SparseBitmap.Editor difference = recent.subtract(other.recent).createEditor();
+        for (MaskLayer layer : layers) {
+            visitUnsharedWords(
+                    layer,
+                    other,
+                    (wordIndex, word) -> difference.setWordBits(wordIndex, word & ~other.recent.getWord(wordIndex)));
+        }
+        for (MaskLayer layer : other.layers) {
+            if (difference.size() > 0) {
+                visitUnsharedWords(layer, this, difference::clearWordBits);
             }
         }
-        return new PagedMask(unionPages, unionCount, shared);
+        difference.build().visitWords(visitor);
     }
 
-    private static long[] unionPages(long[] page, long[] addedPage) {
-        if (addedPage == ZERO_PAGE) {
-            return page;
+    /** Visits the positions of {@code layer} that the same stored set does not contribute to {@code mask}. */
+    private static void visitUnsharedWords(MaskLayer layer, PagedMask mask, SparseBitmap.WordVisitor visitor) {
+        MaskLayer counterpart = mask.findLayer(layer.positions());
+        if (counterpart == null) {
+            layer.visitWords(visitor);
+        } else {
+            counterpart.excluded().visitDifference(layer.excluded(), visitor);
         }
-        long[] union = new long[WORDS_PER_PAGE];
-        for (int offset = 0; offset < WORDS_PER_PAGE; offset++) {
-            union[offset] = page[offset] | addedPage[offset];
-        }
-        return union;
     }
 
-    private static int countBits(long[] page) {
-        int bitCount = 0;
-        for (long word : page) {
-            bitCount += Long.bitCount(word);
+    private @Nullable MaskLayer findLayer(StoredPositions positions) {
+        for (MaskLayer layer : layers) {
+            if (layer.positions().equals(positions)) {
+                return layer;
+            }
         }
-        return bitCount;
+        return null;
     }
 
     public Editor createEditor() {
         return new Editor(this);
-    }
-
-    private static long[] getPage(long[][] pages, int pageIndex) {
-        return pageIndex < pages.length ? pages[pageIndex] : ZERO_PAGE;
-    }
-
-    /** Derives one mask from another. It must not be used after {@link #build}. */
-    public static final class Editor {
-        private final PagedMask original;
-        private long[][] pages;
-        private int deletedCount;
-
-        private Editor(PagedMask original) {
-            this.original = original;
-            pages = original.pages;
-            deletedCount = original.deletedCount;
-        }
-
-        /** Marks {@code position}, and returns false if it was marked already. */
-        public boolean setPosition(int position) {
-            int previousCount = deletedCount;
-            setWordBits(position >>> 6, 1L << position);
-            return deletedCount != previousCount;
-        }
-
-        public boolean isMarked(int position) {
-            int wordIndex = position / Long.SIZE;
-            return (getPage(pages, wordIndex / WORDS_PER_PAGE)[wordIndex % WORDS_PER_PAGE] >>> position & 1) != 0;
-        }
-
-        public void clearPosition(int position) {
-            long[] page = getWritablePage(position / Long.SIZE / WORDS_PER_PAGE);
-            int offset = position / Long.SIZE % WORDS_PER_PAGE;
-            deletedCount -= (int) (page[offset] >>> position & 1);
-            page[offset] &= ~(1L << position);
-        }
-
-        /** Marks {@code position + b} for each set bit {@code b} of {@code bits}. */
-        void setBits(int position, long bits) {
-            setWordBits(position >>> 6, bits << position);
-            if (position % Long.SIZE != 0) {
-                setWordBits((position >>> 6) + 1, bits >>> -position);
-            }
-        }
-
-        public PagedMask build() {
-            return pages == original.pages ? original : new PagedMask(pages, deletedCount, original.shared);
-        }
-
-        private void setWordBits(int wordIndex, long bits) {
-            if (bits != 0) {
-                long[] page = getWritablePage(wordIndex / WORDS_PER_PAGE);
-                deletedCount += Long.bitCount(bits & ~page[wordIndex % WORDS_PER_PAGE]);
-                page[wordIndex % WORDS_PER_PAGE] |= bits;
-            }
-        }
-
-        private long[] getWritablePage(int pageIndex) {
-            int pageCount = pages.length;
-            if (pageIndex >= pageCount) {
-                pages = Arrays.copyOf(pages, HashCommon.nextPowerOfTwo(pageIndex + 1));
-                Arrays.fill(pages, pageCount, pages.length, ZERO_PAGE);
-            } else if (pages == original.pages) {
-                pages = pages.clone();
-            }
-            if (pages[pageIndex] == getPage(original.pages, pageIndex)) {
-                pages[pageIndex] = pages[pageIndex].clone();
-            }
-            return pages[pageIndex];
-        }
     }
 
     /** Returns the mask of the {@code count} positions from {@code start}. */
@@ -229,5 +228,97 @@ public final class PagedMask implements DeletionMask {
             editor.setBits(offset, getBits(start + offset) & (-1L >>> Math.max(0, offset + Long.SIZE - count)));
         }
         return editor.build();
+    }
+
+    /** Derives one mask from another. It must not be used after {@link #build}. */
+    public static final class Editor {
+        private final PagedMask original;
+        private final SparseBitmap.Editor recent;
+
+        /** For each layer, once a position of any is cleared. */
+        private SparseBitmap.Editor @Nullable [] exclusions;
+
+        private Editor(PagedMask original) {
+            this.original = original;
+            recent = original.recent.createEditor();
+        }
+
+        /** Returns the heap that {@link #build} would release. */
+        public long getHeapBytes() {
+            return recent.getHeapBytes();
+        }
+
+        /** Marks {@code position}, and returns false if it was marked already. */
+        public boolean setPosition(int position) {
+            return setWordBits(position >>> 6, 1L << position) != 0;
+        }
+
+        /** Like {@link #setPosition}, for a position that no committed layer has. It reads none of those. */
+        public boolean setLivePosition(int position) {
+            MaskLayer[] layers = original.layers;
+            if (layers.length > 0 && layers[layers.length - 1].isUncommitted()) {
+                return setPosition(position);
+            }
+            int previousSize = recent.size();
+            recent.setWordBits(position >>> 6, 1L << position);
+            return recent.size() != previousSize;
+        }
+
+        public boolean isMarked(int position) {
+            return (getWord(position >>> 6) >>> position & 1) != 0;
+        }
+
+        public void clearPosition(int position) {
+            recent.clearWordBits(position >>> 6, 1L << position);
+            MaskLayer[] layers = original.layers;
+            for (int index = 0; index < layers.length; index++) {
+                // Only a transaction's own deletes can be undone.
+                if (layers[index].isUncommitted() && (layers[index].getWord(position >>> 6) >>> position & 1) != 0) {
+                    if (exclusions == null) {
+                        exclusions = Arrays.stream(layers)
+                                .map(layer -> layer.excluded().createEditor())
+                                .toArray(SparseBitmap.Editor[]::new);
+                    }
+                    exclusions[index].setWordBits(position >>> 6, 1L << position);
+                }
+            }
+        }
+
+        /** Marks {@code position + b} for each set bit {@code b} of {@code bits}. */
+        void setBits(int position, long bits) {
+            var _ = setWordBits(position >>> 6, bits << position);
+            if (position % Long.SIZE != 0) {
+                var _ = setWordBits((position >>> 6) + 1, bits >>> -position);
+            }
+        }
+
+        /** Marks the set bits of {@code bits} in a word, and returns those that were not marked. */
+        public long setWordBits(int wordIndex, long bits) {
+            long addedBits = bits == 0 ? 0 : bits & ~getWord(wordIndex);
+            recent.setWordBits(wordIndex, addedBits);
+            return addedBits;
+        }
+
+        public PagedMask build() {
+            if (exclusions == null) {
+                return original.withRecent(recent.build());
+            }
+            List<MaskLayer> layers = new ArrayList<>();
+            for (int index = 0; index < exclusions.length; index++) {
+                MaskLayer layer = original.layers[index];
+                layers.add(new MaskLayer(layer.positions(), exclusions[index].build(), layer.changeCount()));
+            }
+            layers.removeIf(layer -> layer.size() == 0);
+            return original.withParts(recent.build(), layers);
+        }
+
+        private long getWord(int wordIndex) {
+            long word = recent.getWord(wordIndex);
+            for (int index = 0; index < original.layers.length; index++) {
+                word |= original.layers[index].getWord(wordIndex)
+                        & (exclusions == null ? -1L : ~exclusions[index].getWord(wordIndex));
+            }
+            return word;
+        }
     }
 }

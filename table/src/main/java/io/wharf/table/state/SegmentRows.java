@@ -3,7 +3,7 @@ package io.wharf.table.state;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.SegmentData;
-import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.RowIds;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
@@ -16,7 +16,7 @@ public sealed interface SegmentRows permits StoredFile, MemoryChunk {
     SegmentData asSegmentData();
 
     /** Returns the ids of the rows. The position of a row is the rank of its id. */
-    RowIdSet getRowIds();
+    RowIds getRowIds();
 
     KeyRange getKeyRange();
 

@@ -1,8 +1,12 @@
 package io.wharf.table.state;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Shorts;
 import io.wharf.table.Segment;
 import io.wharf.table.StatisticsSource;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.deletes.PageLoads;
+import io.wharf.table.deletes.StoredIds;
 import io.wharf.table.index.SegmentKeySearch;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
@@ -12,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +110,90 @@ public final class SegmentTree {
 
     boolean hasPartialRows() {
         return root != null && root.hasPartialRows;
+    }
+
+    /** Returns whether a file has its id set or a part of its mask in storage. */
+    public boolean hasStoredSets() {
+        return root != null && root.hasStoredSets;
+    }
+
+    /** Returns the sum of {@link TableSegment#getFoldableBytes}. */
+    public long getFoldableBytes() {
+        return getFoldableBytes(root);
+    }
+
+    private static long getFoldableBytes(@Nullable Node node) {
+        return node == null ? 0 : node.foldableBytes;
+    }
+
+    /** Returns, in order, the first {@code maxCount} files from {@code fromRowId} that have at least {@code minBytes} to fold, which is positive. */
+    public List<TableSegment> listFoldableFiles(long fromRowId, int minBytes, int maxCount) {
+        return listMatches(
+                fromRowId,
+                node -> node.maxFoldableBytes >= minBytes,
+                file -> file.getFoldableBytes() >= minBytes,
+                maxCount);
+    }
+
+    /** Returns, in order, the first {@code maxCount} files whose masks have at least {@code minLayerCount} layers. */
+    public List<TableSegment> listLayeredFiles(int minLayerCount, int maxCount) {
+        return listMatches(
+                0,
+                node -> node.maxLayerCount >= minLayerCount,
+                file -> file.getMask().getLayerCount() >= minLayerCount,
+                maxCount);
+    }
+
+    private List<TableSegment> listMatches(
+            long fromRowId, Predicate<Node> hasMatch, Predicate<TableSegment> isMatch, int maxCount) {
+        List<TableSegment> matches = new ArrayList<>();
+        visitSegments(
+                root, fromRowId, Long.MAX_VALUE, node -> matches.size() < maxCount && hasMatch.test(node), segment -> {
+                    if (matches.size() < maxCount && isMatch.test(segment)) {
+                        matches.add(segment);
+                    }
+                });
+        return matches;
+    }
+
+    /** Loads, in one round trip, what {@link #findLiveAddress} needs for the first {@code count} of {@code rowIds}; and in a second one, their mask pages. */
+    public void prefetchIds(long[] rowIds, int count) {
+        if (!hasStoredSets()) {
+            return;
+        }
+        PageLoads loads = new PageLoads();
+        for (int index = 0; index < count; index++) {
+            TableSegment segment = findFloor(rowIds[index]);
+            if (segment != null && segment.getRows().getRowIds() instanceof StoredIds ids) {
+                ids.requestId(rowIds[index], loads);
+            }
+        }
+        loads.loadPages();
+        for (int index = 0; index < count; index++) {
+            TableSegment segment = findFloor(rowIds[index]);
+            int position = segment == null || segment.getMask().getLayerCount() == 0
+                    ? -1
+                    : segment.getRows().getRowIds().findRank(rowIds[index]);
+            if (segment != null && position >= 0) {
+                segment.getMask().requestWord(position >>> 6, loads);
+            }
+        }
+        loads.loadPages();
+    }
+
+    /** Loads, in one round trip, the mask pages of the first {@code count} of {@code addresses}. Negative ones are ignored. */
+    public void prefetchAddresses(long[] addresses, int count) {
+        if (!hasStoredSets()) {
+            return;
+        }
+        PageLoads loads = new PageLoads();
+        for (int index = 0; index < count; index++) {
+            TableSegment segment = findFloor(addresses[index]);
+            if (segment != null) {
+                segment.getMask().requestWord((int) (addresses[index] - segment.getFirstRowId()) >>> 6, loads);
+            }
+        }
+        loads.loadPages();
     }
 
     public List<TableSegment> listPartialSegments() {
@@ -273,17 +362,26 @@ public final class SegmentTree {
             long toRowId,
             Predicate<Node> entersSubtree,
             List<TableSegment> output) {
+        visitSegments(node, fromRowId, toRowId, entersSubtree, output::add);
+    }
+
+    private static void visitSegments(
+            @Nullable Node node,
+            long fromRowId,
+            long toRowId,
+            Predicate<Node> entersSubtree,
+            Consumer<TableSegment> output) {
         if (node == null || !entersSubtree.test(node)) {
             return;
         }
         if (node.firstRowId > fromRowId) {
-            collectSegments(node.left, fromRowId, toRowId, entersSubtree, output);
+            visitSegments(node.left, fromRowId, toRowId, entersSubtree, output);
         }
         if (node.firstRowId < toRowId) {
             if (node.segment.getEndRowId() > fromRowId) {
-                output.add(node.segment);
+                output.accept(node.segment);
             }
-            collectSegments(node.right, fromRowId, toRowId, entersSubtree, output);
+            visitSegments(node.right, fromRowId, toRowId, entersSubtree, output);
         }
     }
 
@@ -389,6 +487,10 @@ public final class SegmentTree {
         final int size;
         final long memoryBytes;
         final boolean hasPartialRows;
+        final boolean hasStoredSets;
+        final short maxLayerCount;
+        final int maxFoldableBytes;
+        final long foldableBytes;
         final long tailHeapBytes;
         final long metadataBytes;
         final int sharedPagesHash;
@@ -415,6 +517,17 @@ public final class SegmentTree {
             hasPartialRows = segment.asSegment().data().isPartial()
                     || (left != null && left.hasPartialRows)
                     || (right != null && right.hasPartialRows);
+            hasStoredSets = segment.hasStoredSets()
+                    || (left != null && left.hasStoredSets)
+                    || (right != null && right.hasStoredSets);
+            maxLayerCount = Shorts.saturatedCast(Math.max(
+                    segment.getMask().getLayerCount(),
+                    Math.max(left == null ? 0 : left.maxLayerCount, right == null ? 0 : right.maxLayerCount)));
+            long ownFoldableBytes = segment.getFoldableBytes();
+            maxFoldableBytes = Math.max(
+                    Ints.saturatedCast(ownFoldableBytes),
+                    Math.max(left == null ? 0 : left.maxFoldableBytes, right == null ? 0 : right.maxFoldableBytes));
+            foldableBytes = getFoldableBytes(left) + ownFoldableBytes + getFoldableBytes(right);
             memoryBytes = getMemoryBytes(left) + segment.getMemoryBytes() + getMemoryBytes(right);
             tailHeapBytes = getTailHeapBytes(left) + segment.getTailHeapBytes() + getTailHeapBytes(right);
             metadataBytes = getMetadataBytes(left) + segment.getMetadataBytes() + getMetadataBytes(right);

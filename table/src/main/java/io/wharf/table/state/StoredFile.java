@@ -15,6 +15,7 @@ import io.wharf.table.cache.CachedObject;
 import io.wharf.table.cache.MappedIndexes;
 import io.wharf.table.cache.ObjectTrailer;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.RowIds;
 import io.wharf.table.index.KeySlotSearch;
 import io.wharf.table.index.PrimaryKeyRuns;
 import io.wharf.table.index.RemoteKeyIndex;
@@ -51,7 +52,7 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     private final TableStorage storage;
     private final DataFileDescriptor descriptor;
-    private final RowIdSet rowIds;
+    private final RowIds rowIds;
     private final List<ColumnDefinition> keyColumns;
 
     private final KeyRange keyRange;
@@ -66,7 +67,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     private volatile boolean wasSearched;
 
     public StoredFile(
-            TableStorage storage, DataFileDescriptor descriptor, RowIdSet rowIds, List<ColumnDefinition> keyColumns) {
+            TableStorage storage, DataFileDescriptor descriptor, RowIds rowIds, List<ColumnDefinition> keyColumns) {
         this.storage = storage;
         this.descriptor = descriptor;
         this.rowIds = rowIds;
@@ -143,6 +144,13 @@ public final class StoredFile implements DataFile, SegmentRows {
         if (descriptor.hasKeyIndex()) {
             objects.add(descriptor.getKeyIndex().getObject());
         }
+    }
+
+    /** Returns the same file with another representation of its ids. */
+    StoredFile withRowIds(RowIds equalIds) {
+        StoredFile file = new StoredFile(storage, descriptor, equalIds, keyColumns);
+        file.statistics = statistics;
+        return file;
     }
 
     public DataFileDescriptor getDescriptor() {
@@ -379,7 +387,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     }
 
     @Override
-    public RowIdSet getRowIds() {
+    public RowIds getRowIds() {
         return rowIds;
     }
 

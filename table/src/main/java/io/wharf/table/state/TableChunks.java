@@ -41,10 +41,12 @@ record TableChunks(TableState table, List<Chunk> chunks) {
             TableState table,
             @Nullable TableChunks previous,
             Map<ByteString, ObjectReference> objectsByHash) {
-        List<Chunk> oldChunks =
-                previous != null && previous.table.getDefinition().equals(table.getDefinition())
-                        ? previous.chunks
-                        : List.of();
+        List<Chunk> oldChunks = previous != null
+                        && previous.table.getDefinition().equals(table.getDefinition())
+                        && previous.table.getTree().hasStoredSets()
+                                == table.getTree().hasStoredSets()
+                ? previous.chunks
+                : List.of();
         List<Chunk> chunks = new ArrayList<>();
         List<List<TableSegment>> contents = new ArrayList<>();
         if (previous == null || oldChunks.isEmpty()) {
@@ -113,6 +115,13 @@ record TableChunks(TableState table, List<Chunk> chunks) {
         long[] firstRowIds = chunks.stream().mapToLong(Chunk::firstRowId).toArray();
         BitSet changed = new BitSet();
         for (TableSegment segment : table.getTree().listDifferences(newTable.getTree())) {
+            TableSegment oldSegment = table.getTree().findSegment(segment.getFirstRowId());
+            TableSegment newSegment = newTable.getTree().findSegment(segment.getFirstRowId());
+            if (oldSegment != null
+                    && newSegment != null
+                    && RecentDeleteChunks.haveSameRecord(newTable.getTree(), oldSegment, newSegment)) {
+                continue;
+            }
             int searchResult = Arrays.binarySearch(firstRowIds, segment.getFirstRowId());
             int index = searchResult >= 0 ? searchResult : Math.max(0, -searchResult - 2);
             changed.set(index > 0 && !chunks.get(index - 1).hash.isEmpty() ? index - 1 : index, index + 1);
@@ -140,7 +149,8 @@ record TableChunks(TableState table, List<Chunk> chunks) {
             List<TableSegment> segments,
             Map<ByteString, ObjectReference> objectsByHash) {
         CheckpointChunk.Builder chunk = CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.CHECKPOINT_CHUNK);
-        segments.forEach(segment -> chunk.addSegments(Checkpoint.encodeSegment(table.getDefinition(), segment)));
+        segments.forEach(segment -> chunk.addSegments(Checkpoint.encodeSegment(
+                table.getDefinition(), RecentDeleteChunks.omitPositions(table.getTree(), segment))));
         ByteString content = chunk.build().toByteString();
         ByteString hash = segments.getFirst().getRows() instanceof MemoryChunk
                 ? ByteString.EMPTY

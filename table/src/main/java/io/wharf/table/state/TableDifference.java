@@ -8,6 +8,7 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.deletes.PageLoads;
 import io.wharf.table.encoding.RowIdSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -67,9 +68,15 @@ public record TableDifference(List<SegmentPositions> added, List<SegmentPosition
         return ((TableState) table).getCounters().nextStagedId() != RowIdSpace.STAGED.firstId;
     }
 
-    /** {@code source} and {@code target} have the same {@link #getLineage lineage}. It reads no file. */
+    /** {@code source} and {@code target} have the same {@link #getLineage lineage}. It reads no data file. */
     public static TableDifference findDifference(TableSnapshot source, TableSnapshot target) {
         ChangedSegments changed = matchSegments(source, target);
+        PageLoads loads = new PageLoads();
+        for (SegmentPair pair : changed.pairs) {
+            pair.target.getMask().requestDifference(pair.source.getMask(), loads);
+            pair.source.getMask().requestDifference(pair.target.getMask(), loads);
+        }
+        loads.loadPages();
         TableDifference difference = new TableDifference(new ArrayList<>(), new ArrayList<>());
         for (SegmentPair pair : changed.pairs) {
             int commonRowCount = Math.min(pair.source.getRowCount(), pair.target.getRowCount());

@@ -8,9 +8,12 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
+import io.wharf.table.deletes.SparseBitmap;
+import io.wharf.table.deletes.StoredIds;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.RowIds;
 import io.wharf.table.key.FilterMembership;
-import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.ObjectReference;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -37,11 +40,6 @@ public final class TableSegment {
         this.mask = mask;
         this.segment = new Segment(rows.asSegmentData(), mask);
         this.firstRowId = rows.getRowIds().getFirstId();
-    }
-
-    /** Returns the deletion mask that {@code segment} stores. */
-    public static PagedMask decodeMask(SegmentRecord segment) {
-        return PagedMask.createFromPositions(RowIdSet.decodeSet(segment.getDeletedPositions()));
     }
 
     public SegmentRows getRows() {
@@ -99,6 +97,35 @@ public final class TableSegment {
                 : this;
     }
 
+    public boolean hasStoredIds() {
+        return rows.getRowIds() instanceof StoredIds;
+    }
+
+    public boolean hasStoredSets() {
+        return hasStoredIds() || mask.getLayerCount() > 0;
+    }
+
+    /** Returns the heap of a file's id set and recent positions, which a fold would release. It is 0 for unflushed rows. */
+    public long getFoldableBytes() {
+        return rows instanceof StoredFile
+                ? mask.getRecent().getHeapBytes()
+                        + (hasStoredIds() ? 0 : rows.getRowIds().getHeapBytes())
+                : 0;
+    }
+
+    /** Adds the objects that hold the stored sets. */
+    void addSetObjects(List<ObjectReference> objects) {
+        if (rows.getRowIds() instanceof StoredIds ids) {
+            objects.add(ids.getObject());
+        }
+        mask.getLayers().forEach(layer -> objects.add(layer.positions().getObject()));
+    }
+
+    /** Returns this file with {@code ids}, which equal its own. */
+    TableSegment withStoredIds(StoredIds ids) {
+        return new TableSegment(((StoredFile) rows).withRowIds(ids), mask, filterMembership);
+    }
+
     public int getLiveRowCount() {
         return getRowCount() - mask.getDeletedCount();
     }
@@ -122,11 +149,14 @@ public final class TableSegment {
 
     /** Adds the ids of the live rows to {@code output}. */
     public void collectLiveIds(RowIdSet.Builder output) {
-        RowIdSet rowIds = rows.getRowIds();
-        for (int slot = 0; slot < rowIds.getSlotCount(); slot++) {
-            output.addWord(
-                    rowIds.getWordIndex(slot),
-                    Long.expand(~mask.getBits(rowIds.getSlotRank(slot)), rowIds.getWord(slot)));
+        if (getLiveRowCount() > 0) {
+            rows.getRowIds().visitParts((_, _) -> true, (ids, firstRank) -> {
+                for (int slot = 0; slot < ids.getSlotCount(); slot++) {
+                    output.addWord(
+                            ids.getWordIndex(slot),
+                            Long.expand(~mask.getBits(firstRank + ids.getSlotRank(slot)), ids.getWord(slot)));
+                }
+            });
         }
     }
 
@@ -138,22 +168,43 @@ public final class TableSegment {
     /** Returns this segment with the live rows among {@code ids} deleted. */
     public TableSegment deleteIds(RowIdSet ids) {
         PagedMask.Editor editor = mask.createEditor();
-        RowIdSet rowIds = rows.getRowIds();
-        int endSlot = ids.findSlot(((getEndRowId() - 1) >>> 6) + 1);
-        int ownSlot = 0;
-
-        for (int slot = ids.findSlot(firstRowId >>> 6); slot < endSlot; slot++) {
-            long wordIndex = ids.getWordIndex(slot);
-            if (rowIds.getWordIndex(ownSlot) < wordIndex) {
-                ownSlot = rowIds.advanceSlot(ownSlot, wordIndex);
-            }
-            if (rowIds.getWordIndex(ownSlot) == wordIndex) {
-                int position = rowIds.getSlotRank(ownSlot);
-                long liveBits = Long.compress(ids.getWord(slot), rowIds.getWord(ownSlot)) & ~mask.getBits(position);
-                editor.setBits(position, liveBits);
-            }
-        }
+        markIds(rows.getRowIds(), ids, editor);
         return withMask(editor.build());
+    }
+
+    /** Like {@link #deleteIds}, given that no layer has one of {@code ids}. It reads no layer. */
+    TableSegment deleteValidatedIds(RowIdSet ids) {
+        return mask.getLayerCount() == 0
+                ? deleteIds(ids)
+                : withMask(mask.withRecent(mask.getRecent().union(findPositions(rows.getRowIds(), ids))));
+    }
+
+    /** Returns the ranks in {@code rowIds} of those of {@code ids} that it has. */
+    public static SparseBitmap findPositions(RowIds rowIds, RowIdSet ids) {
+        PagedMask.Editor editor = PagedMask.EMPTY.createEditor();
+        markIds(rowIds, ids, editor);
+        return editor.build().getRecent();
+    }
+
+    private static void markIds(RowIds rowIds, RowIdSet ids, PagedMask.Editor editor) {
+        if (rowIds.size() == 0) {
+            return;
+        }
+        rowIds.visitParts(ids::intersectsRange, (part, firstRank) -> {
+            int endSlot = ids.findSlot(((part.getEndId() - 1) >>> 6) + 1);
+            int ownSlot = 0;
+            for (int slot = ids.findSlot(part.getFirstId() >>> 6); slot < endSlot; slot++) {
+                long wordIndex = ids.getWordIndex(slot);
+                if (part.getWordIndex(ownSlot) < wordIndex) {
+                    ownSlot = part.advanceSlot(ownSlot, wordIndex);
+                }
+                if (part.getWordIndex(ownSlot) == wordIndex) {
+                    editor.setBits(
+                            firstRank + part.getSlotRank(ownSlot),
+                            Long.compress(ids.getWord(slot), part.getWord(ownSlot)));
+                }
+            }
+        });
     }
 
     /** Reads {@code columns} of the live rows, in order. */

@@ -347,6 +347,11 @@ public final class TableState implements TableSnapshot {
         return deleteRows(ids, ids.size(), segment -> segment.deleteIds(ids));
     }
 
+    /** Like {@link #deleteIds}, for ids that are in no layer and in no file with stored ids. It reads no storage. */
+    Optional<TableState> deleteValidatedIds(RowIdSet ids) {
+        return deleteRows(ids, ids.size(), segment -> segment.deleteValidatedIds(ids));
+    }
+
     /** Deletes the rows in {@code file} that are not among {@code restoredIds}, or returns empty if one is not live. */
     Optional<TableState> deleteIds(DeleteFile file, RowIdSet restoredIds) {
         int restoredCount =
@@ -372,8 +377,8 @@ public final class TableState implements TableSnapshot {
                 : Optional.empty();
     }
 
-    /** Returns, in order, the segments that share a 64-id word with {@code ids}. */
-    private List<TableSegment> listSegmentsWithIds(RowIdSet ids) {
+    /** Returns, in order, the segments whose ranges of ids have one of {@code ids}. */
+    public List<TableSegment> listSegmentsWithIds(RowIdSet ids) {
         List<TableSegment> found = new ArrayList<>();
         long nextId = ids.getFirstId();
         while (nextId < ids.getEndId()) {
@@ -382,7 +387,9 @@ public final class TableState implements TableSnapshot {
             if (segment == null) {
                 break;
             }
-            found.add(segment);
+            if (ids.intersectsRange(segment.getFirstRowId(), segment.getEndRowId())) {
+                found.add(segment);
+            }
             nextId = segment.getEndRowId();
         }
         return found;

@@ -101,8 +101,12 @@ public final class TableSubsets {
         for (Segment segment : segments) {
             RowIdSet addresses = RowIdSet.createRange(
                     segment.data().getFirstRowId(), segment.data().getRowCount());
-            subset.addSegments(Checkpoint.encodeSegment(table, unwrapSegment(segment)).toBuilder()
-                    .setRowIds(addresses.encodeSet()));
+            TableSegment original = unwrapSegment(segment);
+            subset.addSegments(Checkpoint.encodeSegment(
+                    table,
+                    original.getRows() instanceof StoredFile file
+                            ? original.withRows(file.withRowIds(addresses))
+                            : original));
         }
         return subset.build().toByteString();
     }

@@ -14,16 +14,21 @@ import io.wharf.table.index.TableIndexes;
 import io.wharf.table.partial.BaseFiles;
 import io.wharf.table.projection.state.ProjectionEdits;
 import io.wharf.table.projection.state.ProjectionWrites;
+import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.RelationRecord;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SchemaChangeRecord;
 import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.StoredSetRecord;
 import io.wharf.table.proto.TableRead;
 import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TableWriteOrBuilder;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.Folds;
+import io.wharf.table.state.PositionedRewrites;
 import io.wharf.table.state.StoredFile;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,6 +39,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates the commits of maintenance, and inspects any commit. */
 public final class Changes {
@@ -111,6 +117,19 @@ public final class Changes {
         };
     }
 
+    /** Returns {@code changes}, a commit of maintenance for which {@code state} asks for a revalidation, with the rows that were deleted meanwhile. */
+    public static TransactionChanges rebaseRewrites(DatabaseState state, TransactionChanges changes) {
+        TransactionChanges.Builder rebased = changes.toBuilder().clearRewrites();
+        changes.getRewritesList()
+                .forEach(rewrite -> rebased.addRewrites(
+                        PositionedRewrites.rebaseRewrite(state.getTableState(rewrite.getTableId()), rewrite)));
+        return finishCommit(rebased);
+    }
+
+    public static boolean deletesRows(TableWriteOrBuilder write) {
+        return !write.getDeletedRowIds().isEmpty() || write.getDeleteFilesCount() + write.getFileDeletesCount() > 0;
+    }
+
     /** Returns the objects that {@code changes} refer to. No state refers to a delete file: only replay needs it. */
     public static List<ObjectReference> listObjects(TransactionChanges changes) {
         return listObjects(changes, true);
@@ -146,6 +165,13 @@ public final class Changes {
                 }
             }
             objects.addAll(write.getDeleteFilesList());
+            Stream.concat(
+                            write.getFileDeletesList().stream().flatMap(deletes -> deletes.getLayersList().stream()),
+                            write.getFilesList().stream().flatMap(file -> file.getMaskLayersList().stream()))
+                    .filter(layer -> includesShared || layer.getIsUpload())
+                    .map(layer -> layer.getPositions().getObject())
+                    .distinct()
+                    .forEach(objects::add);
             objects.addAll(
                     ProjectionWrites.listObjects(write.getProjectionDelta().getUploadsList()));
             if (includesShared) {
@@ -153,6 +179,9 @@ public final class Changes {
                         ProjectionWrites.listObjects(write.getProjectionDelta().getSharedList()));
                 objects.addAll(TableIndexes.listObjects(write.getSourceIndexesList()));
                 write.getFilesList().forEach(file -> BaseFiles.addObjects(file.getFile(), objects));
+                write.getFilesList().stream()
+                        .filter(SegmentRecord::hasStoredRowIds)
+                        .forEach(file -> objects.add(file.getStoredRowIds().getObject()));
             }
         }
         changes.getProjectionEditsList().forEach(edit -> objects.addAll(ProjectionEdits.listObjects(edit)));
@@ -162,6 +191,11 @@ public final class Changes {
         for (Rewrite rewrite : changes.getRewritesList()) {
             rewrite.getOutputsList().forEach(file -> StoredFile.addObjects(file.getFile(), objects));
         }
+        changes.getFoldsList().stream()
+                .flatMap(Folds::streamSets)
+                .map(StoredSetRecord::getObject)
+                .distinct()
+                .forEach(objects::add);
         return objects;
     }
 
@@ -190,6 +224,9 @@ public final class Changes {
                     .addAllFiles(write.getFilesList().stream()
                             .filter(file -> !file.hasSourceVersion())
                             .toList())
+                    .setValidated(write.getValidated())
+                    .setDeletedRowIds(write.getDeletedRowIds())
+                    .addAllFileDeletes(write.getFileDeletesList())
                     .addAllDeleteFiles(write.getDeleteFilesList());
         }
         for (Rewrite rewrite : changes.getRewritesList()) {
@@ -203,6 +240,10 @@ public final class Changes {
                                                     .getFirstId(),
                                             1)
                                     .encodeSet()));
+        }
+        for (Fold fold : changes.getFoldsList()) {
+            Fold.Builder announced = announcement.addFoldsBuilder().mergeFrom(fold);
+            announced.getFilesBuilderList().forEach(Fold.File.Builder::clearRecentPositions);
         }
         return announcement.build();
     }
@@ -232,7 +273,7 @@ public final class Changes {
                     || write.getFilesList().stream()
                             .anyMatch(file -> file.getFile().getIndexesCount() > 0);
         }
-        if (hasProjections(changes)) {
+        if (hasProjections(changes) || hasStoredSets(changes)) {
             return changes.setFormatVersion(FormatVersions.LATEST_TRANSACTION_CHANGES)
                     .build();
         }
@@ -265,5 +306,15 @@ public final class Changes {
                     .anyMatch(output -> output.getFile().hasBases());
         }
         return hasPartialRows;
+    }
+
+    private static boolean hasStoredSets(TransactionChanges.Builder changes) {
+        boolean hasSets = changes.getFoldsCount() > 0;
+        for (TableWrite write : changes.getWritesList()) {
+            hasSets |= write.getFileDeletesCount() > 0
+                    || write.getFilesList().stream()
+                            .anyMatch(file -> file.hasStoredRowIds() || file.getMaskLayersCount() > 0);
+        }
+        return hasSets || changes.getRewritesList().stream().anyMatch(Rewrite::hasPositions);
     }
 }

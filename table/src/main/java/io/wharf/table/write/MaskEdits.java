@@ -1,6 +1,8 @@
 package io.wharf.table.write;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.state.PagedMask;
@@ -16,12 +18,38 @@ import org.jspecify.annotations.Nullable;
 final class MaskEdits {
     private record SegmentEdit(TableSegment segment, long firstAddress, long endAddress, PagedMask.Editor editor) {}
 
-    private final TableState table;
+    /** Edits are compressed when they exceed this size, and uploaded if they still do. */
+    private static final long MAX_HEAP_BYTES = MemoryPool.HEAP.getHeapBytes() / 64;
+
+    private final TableState original;
+    private final @Nullable UploadScope scope;
+    private final long maxHeapBytes;
+
+    /** {@link #original} with the compressed and uploaded edits. */
+    private TableState table;
+
+    /** The size of the editors other than that of {@link #lastEdit}. */
+    private long editorBytes;
+
     private final Long2ObjectOpenHashMap<SegmentEdit> editsByFirstAddress = new Long2ObjectOpenHashMap<>(2);
     private @Nullable SegmentEdit lastEdit;
 
+    /** Keeps all edits in the heap. */
     MaskEdits(TableState table) {
+        this(table, null, Long.MAX_VALUE);
+    }
+
+    /** Uploads the deletes of committed files to {@code scope} when they get large, if the cluster's format allows it. */
+    MaskEdits(TableState table, UploadScope scope) {
+        this(table, MaskDeletes.isAllowed(scope.storage(), table) ? scope : null, MAX_HEAP_BYTES);
+    }
+
+    @VisibleForTesting
+    MaskEdits(TableState table, @Nullable UploadScope scope, long maxHeapBytes) {
+        this.original = table;
         this.table = table;
+        this.scope = scope;
+        this.maxHeapBytes = maxHeapBytes;
     }
 
     /** Returns false if the row was deleted already. */
@@ -31,12 +59,14 @@ final class MaskEdits {
         return edit.editor.setPosition((int) (address - edit.firstAddress));
     }
 
-    /** Returns false as soon as one of the rows was deleted already. */
+    /** Deletes rows that were live before the edits, and returns false as soon as an edit has deleted one already. */
     boolean deleteRows(RowIdSet addresses) {
         for (int slot = 0; slot < addresses.getSlotCount(); slot++) {
             long firstAddress = addresses.getWordIndex(slot) * Long.SIZE;
             for (long bits = addresses.getWord(slot); bits != 0; bits &= bits - 1) {
-                if (!deleteRow(firstAddress + Long.numberOfTrailingZeros(bits))) {
+                long address = firstAddress + Long.numberOfTrailingZeros(bits);
+                SegmentEdit edit = findEdit(address);
+                if (!edit.editor.setLivePosition((int) (address - edit.firstAddress))) {
                     return false;
                 }
             }
@@ -50,7 +80,9 @@ final class MaskEdits {
         if (edit != null && (address < edit.firstAddress || address >= edit.endAddress)) {
             edit = editsByFirstAddress.get(table.getSegmentOfAddress(address).getFirstRowId());
         }
-        return edit != null && edit.editor.isMarked((int) (address - edit.firstAddress));
+        return edit != null
+                ? edit.editor.isMarked((int) (address - edit.firstAddress))
+                : table != original && !table.isLive(address);
     }
 
     void restoreRow(long address) {
@@ -99,6 +131,10 @@ final class MaskEdits {
     private SegmentEdit findEdit(long address) {
         SegmentEdit edit = lastEdit;
         if (edit == null || address < edit.firstAddress || address >= edit.endAddress) {
+            editorBytes += edit == null ? 0 : edit.editor.getHeapBytes();
+            if (editorBytes > maxHeapBytes) {
+                releaseEditors();
+            }
             TableSegment segment = table.getSegmentOfAddress(address);
             long firstAddress = segment.getFirstRowId();
             edit = editsByFirstAddress.get(firstAddress);
@@ -110,8 +146,20 @@ final class MaskEdits {
                         segment.getMask().createEditor());
                 editsByFirstAddress.put(firstAddress, edit);
             }
+            editorBytes -= edit.editor.getHeapBytes();
             lastEdit = edit;
         }
         return edit;
+    }
+
+    private void releaseEditors() {
+        table = buildTable();
+        editsByFirstAddress.clear();
+        lastEdit = null;
+        editorBytes = 0;
+        if (scope != null
+                && table.getTree().getFoldableBytes() - original.getTree().getFoldableBytes() > maxHeapBytes) {
+            table = LayerUploads.uploadLayers(scope, table, original);
+        }
     }
 }

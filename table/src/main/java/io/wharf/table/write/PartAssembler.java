@@ -63,7 +63,7 @@ public final class PartAssembler {
         this.workspace = workspace;
         this.scope = workspace.getUploadScope();
         this.original = ((DatabaseState) workspace.getSnapshot()).getTableState(tableId);
-        this.deletes = new MaskEdits(original);
+        this.deletes = new MaskEdits(original, scope);
         this.masked = original;
         this.staged = original;
     }
@@ -243,8 +243,7 @@ public final class PartAssembler {
                 workspace.describeWrite(original.getDefinition().id()),
                 staged,
                 List.copyOf(deltasByPartIndex.values()));
-        return target.withWrite(table, MaskEdits.findDeletedIds(masked, original))
-                .recordStepKeys(workspace, masked);
+        return target.withDeletes(table).recordStepKeys(workspace, masked);
     }
 
     private static WrittenPart parsePart(ByteString bytes) {

@@ -1,7 +1,6 @@
 package io.wharf.table.write;
 
 import io.wharf.table.RowIdSpace;
-import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
@@ -45,8 +44,8 @@ public final class ReservedKeys {
             DatabaseState state, TransactionChanges changes, TableWrite write, KeyRange range) {
         TableState table = state.findTableState(write.getTableId());
         return table != null
-                && write.getFilesCount() + write.getDeleteFilesCount() + changes.getSchemaChangesCount() == 0
-                && RowIdSet.decodeSet(write.getDeletedRowIds()).isEmpty()
+                && write.getFilesCount() + changes.getSchemaChangesCount() == 0
+                && !Changes.deletesRows(write)
                 && ChangeValidator.findViolatedPrecondition(state, changes).isEmpty()
                 && !(table.hasPrimaryKey()
                         && !write.getInlineRows().isEmpty()

@@ -13,6 +13,7 @@ import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.PositionedRewrites;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
@@ -30,7 +31,9 @@ public final class SegmentRewriter {
         UploadScope scope = state.getUploadScope();
         TableDefinition table = state.getTableState(tableId).getDefinition();
         List<TableSegment> inputs = resolveInputs(state.getTableState(tableId), segments);
-        return uploads -> rewriteSegments(scope, table, inputs, keepsPartialRows, uploads);
+        long changeCount = state.getTableState(tableId).getChangeCount();
+        return uploads -> PositionedRewrites.addPositions(
+                rewriteSegments(scope, table, inputs, keepsPartialRows, uploads), inputs, changeCount);
     }
 
     private static Rewrite rewriteSegments(

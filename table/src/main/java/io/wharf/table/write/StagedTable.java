@@ -17,6 +17,7 @@ import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.reference.StepKeys;
 import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.SegmentSetEncoding;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableDifference;
 import io.wharf.table.state.TableSegment;
@@ -25,6 +26,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -144,7 +146,7 @@ record StagedTable(
     }
 
     boolean hasUploads(TableState view) {
-        return !deletes.files().isEmpty()
+        return deletes.hasUploads()
                 || view.listSegments(RowIdSpace.STAGED).stream()
                         .anyMatch(segment -> segment.getRows() instanceof StoredFile);
     }
@@ -165,16 +167,17 @@ record StagedTable(
                                             .listUncommittedIndexes()
                                             .isEmpty()));
         }
-        deletes.encodeInto(write);
+        if (committed != null && !deletes.isEmpty()) {
+            deletes.encodeInto(view, committed, write);
+        }
         new TransientKeys(this, committed, view).encodeInto(write);
         for (TableSegment segment : view.listSegments(RowIdSpace.STAGED)) {
             if (segment.getLiveRowCount() == 0) {
                 continue;
             }
             if (segment.getRows() instanceof StoredFile file) {
-                SegmentRecord.Builder stored = write.addFilesBuilder()
-                        .setFile(file.getDescriptor())
-                        .setDeletedPositions(segment.getMask().toPositions().encodeSet());
+                SegmentRecord.Builder stored = write.addFilesBuilder().setFile(file.getDescriptor());
+                SegmentSetEncoding.encodeMask(segment.getMask(), stored);
                 Optional.ofNullable(sourceVersions.get(file.getObjectKey())).ifPresent(stored::setSourceVersion);
             } else {
                 encodeChunk(committed, view, segment, write);
@@ -194,7 +197,7 @@ record StagedTable(
                 || write.getUniqueKeyHashesCount() > 0
                 || write.getHasUnlistedAbsentKeys()
                 || !write.getAbsentKeys().isEmpty()
-                || !deletes.isEmpty()
+                || Changes.deletesRows(write)
                 || write.getFilesCount() > 0
                 || !write.getInlineRows().isEmpty();
         return hasEffect ? Optional.of(write.build()) : Optional.empty();
@@ -224,7 +227,8 @@ record StagedTable(
                     committed, view, RowResolver.readRows(completedRows, table.columns()), partialRows.size(), write);
         }
         if (!partialRows.isEmpty()) {
-            write.setPartialRows(PartialRowEncoding.encodeForCommit(partialRows, table));
+            write.setPartialRows(PartialRowEncoding.encodeForCommit(
+                    partialRows, table, Objects.requireNonNull(committed).getTree()));
         }
         if (!partialRows.isEmpty() && table.hasUniqueIndex()) {
             List<Integer> hashes = new IntArrayList(write.getUniqueKeyHashesList());
@@ -243,8 +247,8 @@ record StagedTable(
             TableWrite.Builder write) {
         RowBatch orderedRows = rows;
         if (committed != null && committed.getTree().size() > 1 && !deletes.isEmpty()) {
-            int replacedRowCount = deletes.countInlineIds() - partialRowCount;
-            if (!deletes.files().isEmpty() || replacedRowCount >= rows.rowCount()) {
+            long replacedRowCount = deletes.countInlineRows() - partialRowCount;
+            if (deletes.hasUploads() || replacedRowCount >= rows.rowCount()) {
                 write.setUpdatedRowCount(rows.rowCount());
             } else if (replacedRowCount > 0
                     && view.hasPrimaryKey()

@@ -77,9 +77,7 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
         return new StatementChanges(
                 before,
                 after.withStagedTable(
-                        restored,
-                        staged.withDeletes(
-                                staged.deletes().removeIds(MaskEdits.findDeletedIds(getView(after), restored)))),
+                        restored, staged.withDeletes(staged.deletes().restoreRows(getView(after), restored))),
                 tableId);
     }
 
@@ -215,22 +213,24 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
             throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE);
         }
         if (keys.rowCount() == 0) {
-            return newBefore.withStagedTable(rebaseTable(table, newBefore), staged);
+            return rebaseTable(table, staged, newBefore);
         }
         if (!staged.replacesRows()) {
             TableState restored = restoreCommittedRows(table, keys);
-            staged = staged.withDeletes(staged.deletes().removeIds(MaskEdits.findDeletedIds(table, restored)));
+            staged = staged.withDeletes(staged.deletes().restoreRows(table, restored));
             table = restored;
         }
-        Workspace moved = newBefore.withStagedTable(rebaseTable(table, newBefore), staged);
+        Workspace moved = rebaseTable(table, staged, newBefore);
         return staged.replacesRows() || hasWrites(newBefore) ? copyRows(getView(newBefore), keys, moved) : moved;
     }
 
-    private TableState rebaseTable(TableState table, Workspace newBefore) {
-        return after.getStagedTable(tableId).replacesRows()
-                ? table
-                : new TableRebase(before.getBase().getStorage(), getCommitted(before), getCommitted(newBefore))
-                        .rebaseRows(table);
+    private Workspace rebaseTable(TableState table, StagedTable staged, Workspace newBefore) {
+        if (staged.replacesRows()) {
+            return newBefore.withStagedTable(table, staged);
+        }
+        TableRebase rebase =
+                new TableRebase(before.getBase().getStorage(), getCommitted(before), getCommitted(newBefore));
+        return newBefore.withStagedTable(rebase.rebaseRows(table), staged).finishRebase(tableId, rebase);
     }
 
     private TableState restoreCommittedRows(TableState table, RowBatch keys) {

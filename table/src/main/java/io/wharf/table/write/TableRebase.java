@@ -5,6 +5,9 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
+import io.wharf.table.deletes.MaskLayer;
+import io.wharf.table.deletes.PageLoads;
+import io.wharf.table.deletes.SparseBitmap;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
@@ -26,6 +29,7 @@ final class TableRebase {
     private final TableStorage storage;
     private final TableState older;
     private final TableState newer;
+    private boolean hasMovedDeletes;
 
     TableRebase(TableStorage storage, TableState older, TableState newer) {
         this.storage = storage;
@@ -59,6 +63,11 @@ final class TableRebase {
         return rebased;
     }
 
+    /** Returns whether a rebased view has deleted rows that a flush or compaction has moved. */
+    boolean hasMovedDeletes() {
+        return hasMovedDeletes;
+    }
+
     private TableState mergeSegments(TableState view) {
         SegmentTree tree = view.getTree();
         RowIdSet.Builder movedDeletes = new RowIdSet.Builder();
@@ -70,7 +79,9 @@ final class TableRebase {
             }
         }
         boolean hasOtherKey = !ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), newer.getKeyColumns());
-        for (TableSegment committed : newer.getTree().subtractTree(older.getTree())) {
+        List<TableSegment> changedSegments = newer.getTree().subtractTree(older.getTree());
+        prefetchMasks(tree, changedSegments);
+        for (TableSegment committed : changedSegments) {
             TableSegment own = tree.findSegment(committed.getFirstRowId());
             TableSegment indexed = hasOtherKey
                     ? committed.withRows(committed.getRows().withKeyColumns(view.getKeyColumns()))
@@ -86,7 +97,9 @@ final class TableRebase {
                                 .withNextId(
                                         RowIdSpace.STAGED, view.getCounters().nextStagedId()),
                         view.getChangeCount());
-        return merged.deleteIds(movedDeletes.build())
+        RowIdSet movedIds = movedDeletes.build();
+        hasMovedDeletes |= !movedIds.isEmpty();
+        return merged.deleteIds(movedIds)
                 .orElseThrow(() -> TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE));
     }
 
@@ -94,19 +107,78 @@ final class TableRebase {
         return current != null && current.getRows().hasSamePositions(previous.getRows());
     }
 
+    /** Loads the pages that {@link #mergeMasks} needs in one round trip. */
+    private void prefetchMasks(SegmentTree view, List<TableSegment> changedSegments) {
+        if (!view.hasStoredSets() && !newer.getTree().hasStoredSets()) {
+            return;
+        }
+        PageLoads loads = new PageLoads();
+        for (TableSegment committed : changedSegments) {
+            TableSegment own = view.findSegment(committed.getFirstRowId());
+            if (own == null) {
+                continue;
+            }
+            PagedMask ownMask = own.getMask();
+            PagedMask previousMask =
+                    older.getSegmentOfAddress(committed.getFirstRowId()).getMask();
+            PagedMask committedMask = committed.getMask();
+            if (committedMask.getDeletedCount() == previousMask.getDeletedCount()) {
+                continue;
+            }
+            if (committedMask.hasSameLayers(previousMask)) {
+                for (MaskLayer layer : ownMask.listUncommittedLayers()) {
+                    committedMask
+                            .getRecent()
+                            .visitDifference(
+                                    previousMask.getRecent(), (wordIndex, _) -> layer.requestWord(wordIndex, loads));
+                }
+            } else {
+                ownMask.getRecent()
+                        .visitDifference(
+                                previousMask.getRecent(),
+                                (wordIndex, _) -> committedMask.requestWord(wordIndex, loads));
+            }
+        }
+        loads.loadPages();
+    }
+
+    /** Returns the mask of {@code committed} with the transaction's deletes in {@code own}, or throws 40001 if both have deleted one row. */
     private PagedMask mergeMasks(TableSegment own, TableSegment committed) {
         PagedMask previousMask =
                 older.getSegmentOfAddress(committed.getFirstRowId()).getMask();
-        if (own.getMask() == previousMask) {
-            return committed.getMask();
+        PagedMask ownMask = own.getMask();
+        PagedMask committedMask = committed.getMask();
+        if (ownMask == previousMask) {
+            return committedMask;
         }
-        PagedMask.Editor editor = own.getMask().createEditor();
-        for (int position : committed.getMask().subtractMask(previousMask)) {
-            if (!editor.setPosition(position)) {
-                throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE);
-            }
+        List<MaskLayer> ownLayers = ownMask.listUncommittedLayers();
+        boolean hasNewDeletes = committedMask.getDeletedCount() != previousMask.getDeletedCount();
+        if (hasNewDeletes && !ownLayers.isEmpty()) {
+            committedMask.visitDifference(
+                    previousMask,
+                    (wordIndex, word) -> ownLayers.forEach(layer -> checkDisjoint(word, layer.getWord(wordIndex))));
         }
-        return editor.build();
+        if (committedMask.hasSameLayers(previousMask)) {
+            SparseBitmap.Editor recent = ownMask.getRecent().createEditor();
+            committedMask.getRecent().visitDifference(previousMask.getRecent(), (wordIndex, word) -> {
+                checkDisjoint(word, recent.getWord(wordIndex));
+                recent.setWordBits(wordIndex, word);
+            });
+            return ownMask.withRecent(recent.build());
+        }
+        SparseBitmap ownRecent = ownMask.getRecent().subtract(previousMask.getRecent());
+        if (hasNewDeletes) {
+            ownRecent.visitWords((wordIndex, word) -> checkDisjoint(word, committedMask.getWord(wordIndex)));
+        }
+        return committedMask
+                .withRecent(committedMask.getRecent().union(ownRecent))
+                .addLayers(ownLayers);
+    }
+
+    private static void checkDisjoint(long word, long otherWord) {
+        if ((word & otherWord) != 0) {
+            throw TableErrors.createSerializationFailure(ChangeValidator.CONCURRENT_UPDATE);
+        }
     }
 
     /** Throws if a row that others added to {@code segment} has the key of a staged row. */

@@ -9,7 +9,6 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
-import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.key.KeyBatch;
@@ -95,7 +94,7 @@ public final class TableWriter implements AutoCloseable {
         this.original = original;
         this.policy = policy;
         storage = workspace.getBase().getStorage();
-        deletes = new MaskEdits(original);
+        deletes = new MaskEdits(original, workspace.getUploadScope());
         inlineFactor = workspace.getUploadScope().inlineFactor();
         fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition(), this::announceFile);
         acceptedRows = original.withTree(SegmentTree.EMPTY);
@@ -242,20 +241,20 @@ public final class TableWriter implements AutoCloseable {
             table = table.appendPartialRows(RowIdSpace.STAGED, fileWriter.getBufferedPartialRows());
             checkUniqueIndexes(table);
             fileWriter.close();
-            return target.withWrite(table, MaskEdits.findDeletedIds(masked, original))
-                    .recordStepKeys(workspace, masked);
+            return target.withDeletes(table).recordStepKeys(workspace, masked);
         }
         // The deletes are uploaded, and prefetched by other nodes, while the workers write the last file.
         fileWriter.endFile();
-        Workspace deleting = target.withWrite(masked, MaskEdits.findDeletedIds(masked, original));
+        Workspace deleting = target.withDeletes(table);
         deleting.announceDeletes(original.getDefinition().id());
-        table = stageFiles(table);
+        table = stageFiles((TableState)
+                deleting.getSnapshot().getTable(original.getDefinition().id()));
         if (!keysAreChecked) {
             checkFileKeys(table);
         }
         checkUniqueIndexes(table);
         fileWriter.close();
-        return deleting.withWrite(table, RowIdSet.EMPTY).recordStepKeys(workspace, masked);
+        return deleting.withWrite(table).recordStepKeys(workspace, masked);
     }
 
     /** Returns the workspace with files of complete rows in place of its {@code chunk}. Call it instead of any other method. */
@@ -263,7 +262,7 @@ public final class TableWriter implements AutoCloseable {
         fileWriter.appendLiveRows(chunk, false);
         return workspace
                 .withMovedChunk(original.getDefinition().id(), chunk)
-                .withWrite(stageFiles(original.withTree(original.getTree().removeSegment(chunk))), RowIdSet.EMPTY);
+                .withWrite(stageFiles(original.withTree(original.getTree().removeSegment(chunk))));
     }
 
     /** Ends the current file, so that later rows go to the next one. */

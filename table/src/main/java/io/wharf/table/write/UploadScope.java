@@ -2,6 +2,7 @@ package io.wharf.table.write;
 
 import com.google.common.primitives.Longs;
 import io.wharf.table.TableStorage;
+import io.wharf.table.deletes.StoredSetWriter;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.Locale;
@@ -27,6 +28,13 @@ public record UploadScope(TableStorage storage, String databasePrefix, long vers
 
     public String createDataKey(String extension) {
         return createKey("data", extension);
+    }
+
+    StoredSetWriter openSetWriter() {
+        return new StoredSetWriter(content -> storage.createObject(createDataKey("sets"), output -> {
+            output.write(content.array(), content.arrayOffset() + content.position(), content.remaining());
+            return 0;
+        }));
     }
 
     /** Returns the version with which the name of an uploaded object or a log entry starts. */

@@ -18,7 +18,6 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
-import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.index.RunGroup;
 import io.wharf.table.index.SharedIndexes;
@@ -458,13 +457,16 @@ public final class Workspace {
             return this;
         }
         DatabaseState newView = rebaseSchemaChanges(newer);
+        Map<Long, TableRebase> rebases = new HashMap<>(2);
         for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
             long tableId = entry.getKey();
             TableState table = view.getTableState(tableId);
             if (!entry.getValue().replacesRows()) {
                 TableState olderTable = base.getTableState(tableId);
                 TableState newerTable = newer.getTableState(tableId);
-                TableState rebased = new TableRebase(scope.storage(), olderTable, newerTable).rebaseView(table);
+                TableRebase rebase = new TableRebase(scope.storage(), olderTable, newerTable);
+                rebases.put(tableId, rebase);
+                TableState rebased = rebase.rebaseView(table);
                 if (olderTable.getChangeCount() != newerTable.getChangeCount()) {
                     new TransientKeys(entry.getValue(), olderTable, table).checkAbsence(olderTable, newerTable);
                     if (entry.getValue().stepKeys().mayHaveLostUniqueKey(table, olderTable, newerTable)) {
@@ -476,7 +478,22 @@ public final class Workspace {
             newView = newView.withTable(table);
         }
         createReferences().checkRebase(newer, newView);
-        return new Workspace(scope, newer, newView, schemaChanges, stagedTables, guards);
+        Workspace result = new Workspace(scope, newer, newView, schemaChanges, stagedTables, guards);
+        for (Map.Entry<Long, TableRebase> entry : rebases.entrySet()) {
+            result = result.finishRebase(entry.getKey(), entry.getValue());
+        }
+        return result;
+    }
+
+    /** Counts the table's deletes again if {@code rebase} has moved some out of their layers, or if the table no longer accepts delete files. */
+    Workspace finishRebase(long tableId, TableRebase rebase) {
+        StagedDeletes deletes = getStagedTable(tableId).deletes();
+        TableState committed = base.getTableState(tableId);
+        boolean isCounted = deletes instanceof MaskDeletes
+                ? !deletes.hasUploads() || !rebase.hasMovedDeletes()
+                : deletes.isEmpty() || !committed.getTree().hasStoredSets();
+        TableState table = view.getTableState(tableId);
+        return isCounted ? this : withMaskDeletes(table, MaskDeletes.countDeletes(table, committed));
     }
 
     StagedWrite describeWrite(long tableId) {
@@ -580,24 +597,63 @@ public final class Workspace {
         }
     }
 
-    /** Lets other nodes prefetch the table's newest delete file. */
+    /** Lets other nodes prefetch the table's uploaded deletes. */
     void announceDeletes(long tableId) {
-        getStagedTable(tableId).deletes().files().stream()
-                .findFirst()
-                .ifPresent(file -> scope.announceUploads(
-                        TableWrite.newBuilder().setTableId(tableId).addDeleteFiles(file)));
+        StagedDeletes deletes = getStagedTable(tableId).deletes();
+        if (deletes.hasUploads()) {
+            TableState committed = base.getTableState(tableId);
+            TableWrite.Builder write =
+                    TableWrite.newBuilder().setTableId(tableId).setValidated(committed.encodeCounters());
+            deletes.encodeInto(view.getTableState(tableId), committed, write);
+            scope.announceUploads(write);
+        }
     }
 
     UploadScope getUploadScope() {
         return scope;
     }
 
-    /** Returns this workspace with {@code table} as its view, which deletes the committed rows {@code deletedIds} too. */
-    Workspace withWrite(TableState table, RowIdSet deletedIds) {
+    /** Returns this workspace with {@code table} as its view, which deletes the same committed rows. */
+    Workspace withWrite(TableState table) {
         long tableId = table.getDefinition().id();
         return table == view.getTableState(tableId)
                 ? this
-                : withTable(table, getStagedTable(tableId).deletes().addIds(deletedIds, scope));
+                : withTable(table, getStagedTable(tableId).deletes());
+    }
+
+    /** Returns this workspace with a view that has the rows of {@code table}, which may delete further committed rows. It uploads large deletes. */
+    Workspace withDeletes(TableState table) {
+        long tableId = table.getDefinition().id();
+        TableState previous = view.getTableState(tableId);
+        StagedDeletes deletes = getStagedTable(tableId).deletes();
+        if (table == previous) {
+            return this;
+        }
+        if (deletes instanceof IdDeletes ids && !MaskDeletes.isAllowed(scope.storage(), table)) {
+            return withTable(table, ids.addIds(MaskEdits.findDeletedIds(table, previous), scope));
+        }
+        MaskDeletes added = MaskDeletes.countDeletes(table, previous);
+        if (added.isEmpty()) {
+            return withTable(table, deletes);
+        }
+        return withMaskDeletes(
+                table,
+                switch (deletes) {
+                    case MaskDeletes earlier -> earlier.addDeletes(added);
+                    case IdDeletes earlier ->
+                        earlier.isEmpty() ? added : MaskDeletes.countDeletes(table, base.getTableState(tableId));
+                });
+    }
+
+    private Workspace withMaskDeletes(TableState table, MaskDeletes deletes) {
+        return deletes.inlineSlotCount() <= scope.getInlineDeleteSlotLimit()
+                ? withTable(table, deletes)
+                : withTable(
+                        LayerUploads.uploadLayers(
+                                scope,
+                                table,
+                                base.getTableState(table.getDefinition().id())),
+                        deletes.markUploaded());
     }
 
     /** Notes that the live rows of {@code chunk} get new addresses without being changed. */

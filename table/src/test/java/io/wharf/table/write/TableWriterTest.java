@@ -168,7 +168,7 @@ class TableWriterTest {
                 deleteKeys(workspace, LongStream.range(0, 501)).toChanges().getWrites(0);
         assertThat(write.getInlineRows().size()).isZero();
         assertThat(write.getFilesCount()
-                        + write.getDeleteFilesCount()
+                        + write.getFileDeletesCount()
                         + RowIdSet.decodeSet(write.getDeletedRowIds()).size())
                 .isZero();
         assertThat(RowBatchEncoding.readRowCount(write.getAbsentKeys())).isEqualTo(1);

@@ -2,7 +2,7 @@ package io.wharf.table.projection.state;
 
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
-import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.encoding.RowIds;
 import io.wharf.table.index.IndexMaintenance.BuildOrder;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.ProjectionShape;
@@ -220,7 +220,7 @@ public final class ProjectionMaintenance {
         if (firstRowId <= segment.getFirstRowId() && segment.getEndRowId() <= endRowId) {
             return ChangedRows.addLiveRows(tree, segment);
         }
-        RowIdSet rowIds = segment.getRows().getRowIds();
+        RowIds rowIds = segment.getRows().getRowIds();
         IntStream positions = segment.streamLivePositions(rowIds.getRank(firstRowId), rowIds.getRank(endRowId));
         return ChangedRows.selectPositions(tree, segment, true, positions.toArray());
     }

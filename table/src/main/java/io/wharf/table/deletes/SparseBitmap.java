@@ -1,0 +1,306 @@
+package io.wharf.table.deletes;
+
+import io.wharf.table.encoding.RowIdSet;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable set of positions, in copy-on-write pages of 64 words. It stores neither empty pages nor zero words, and finds any
+ * word in constant time. Compared by content.
+ */
+public final class SparseBitmap {
+    private static final int WORDS_PER_PAGE = 64;
+    private static final int PAGES_PER_GROUP = 32;
+
+    /** The array header, and the reference to the array. */
+    private static final int PAGE_OVERHEAD_BYTES = 24;
+
+    private static final long[] EMPTY_PAGE = {0};
+
+    public static final SparseBitmap EMPTY = new SparseBitmap(new long[0], new long[][] {EMPTY_PAGE}, 0, 0);
+
+    /** Receives the non-zero words of a set in ascending order. */
+    public interface WordVisitor {
+        void visitWord(int wordIndex, long word);
+    }
+
+    /** For each 32 pages: the number of earlier non-empty pages in the upper half, and a flag for each non-empty page in the lower. */
+    private final long[] groups;
+
+    /** {@link #EMPTY_PAGE}, and the non-empty pages. Each has a word of flags for its non-zero words, which follow. */
+    private final long[][] pages;
+
+    private final int size;
+    private final long pageBytes;
+
+    private SparseBitmap(long[] groups, long[][] pages, int size, long pageBytes) {
+        this.groups = groups;
+        this.pages = pages;
+        this.size = size;
+        this.pageBytes = pageBytes;
+    }
+
+    public static SparseBitmap createFromSet(RowIdSet positions) {
+        Editor editor = EMPTY.createEditor();
+        for (int slot = 0; slot < positions.getSlotCount(); slot++) {
+            editor.setWordBits((int) positions.getWordIndex(slot), positions.getWord(slot));
+        }
+        return editor.build();
+    }
+
+    public RowIdSet toSet() {
+        RowIdSet.Builder builder = new RowIdSet.Builder();
+        visitWords(builder::addWord);
+        return builder.build();
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public boolean isEmpty() {
+        return size == 0;
+    }
+
+    public long getHeapBytes() {
+        return isEmpty() ? 0 : pageBytes + measureTables();
+    }
+
+    /** Returns the heap without the pages that {@code other} has too. */
+    public long measureUnsharedBytes(SparseBitmap other) {
+        long sizeBytes = groups == other.groups ? 0 : measureTables();
+        for (int pageIndex = findNextPage(0); pageIndex >= 0; pageIndex = findNextPage(pageIndex + 1)) {
+            sizeBytes += getPage(pageIndex) == other.getPage(pageIndex) ? 0 : measurePage(getPage(pageIndex));
+        }
+        return sizeBytes;
+    }
+
+    public boolean contains(int position) {
+        return (getWord(position >>> 6) >>> position & 1) != 0;
+    }
+
+    /** Returns the flags of the 64 positions from {@code wordIndex * 64}, lowest bit first. */
+    public long getWord(int wordIndex) {
+        return readWord(getPage(wordIndex >>> 6), wordIndex);
+    }
+
+    public void visitWords(WordVisitor visitor) {
+        visitDifference(EMPTY, visitor);
+    }
+
+    /** Visits the positions that {@code other} lacks, and skips the pages that both share. */
+    public void visitDifference(SparseBitmap other, WordVisitor visitor) {
+        for (int pageIndex = findNextPage(0); pageIndex >= 0; pageIndex = findNextPage(pageIndex + 1)) {
+            long[] page = getPage(pageIndex);
+            long[] otherPage = other.getPage(pageIndex);
+            int rank = 1;
+            for (long flags = page == otherPage ? 0 : page[0]; flags != 0; flags &= flags - 1) {
+                int offset = Long.numberOfTrailingZeros(flags);
+                long word = page[rank++] & ~readWord(otherPage, offset);
+                if (word != 0) {
+                    visitor.visitWord(pageIndex * WORDS_PER_PAGE + offset, word);
+                }
+            }
+        }
+    }
+
+    public SparseBitmap subtract(SparseBitmap other) {
+        if (other.isEmpty() || other.pages == pages) {
+            return other.isEmpty() ? this : EMPTY;
+        }
+        Editor editor = EMPTY.createEditor();
+        visitDifference(other, editor::setWordBits);
+        return editor.build();
+    }
+
+    /** It takes time in the size of the smaller set. */
+    public SparseBitmap union(SparseBitmap other) {
+        if (size < other.size) {
+            return other.union(this);
+        }
+        Editor editor = createEditor();
+        other.visitWords(editor::setWordBits);
+        return editor.build();
+    }
+
+    /**
+     * Returns the union of this set and {@code added}, given that {@code knownUnion} is the union of {@code known} and {@code added}.
+     * Only the pages in which this set differs from {@code known} are visited.
+     */
+    public SparseBitmap unionIncrementally(SparseBitmap added, SparseBitmap known, SparseBitmap knownUnion) {
+        Editor editor = knownUnion.createEditor();
+        known.visitDifference(
+                this, (wordIndex, word) -> editor.clearWordBits(wordIndex, word & ~added.getWord(wordIndex)));
+        visitDifference(known, editor::setWordBits);
+        return editor.build();
+    }
+
+    public Editor createEditor() {
+        return new Editor(this);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof SparseBitmap bitmap
+                && size == bitmap.size
+                && subtract(bitmap).isEmpty();
+    }
+
+    /** Sums of these hashes tell collections of sets apart, which a linear hash would not. */
+    @Override
+    public int hashCode() {
+        long[] hash = {size};
+        visitWords((wordIndex, word) -> hash[0] = HashCommon.murmurHash3(HashCommon.mix(hash[0] + wordIndex) ^ word));
+        return Long.hashCode(hash[0]);
+    }
+
+    private long measureTables() {
+        return 4L * PAGE_OVERHEAD_BYTES + (long) Long.BYTES * groups.length;
+    }
+
+    private static long measurePage(long[] page) {
+        return page == EMPTY_PAGE ? 0 : PAGE_OVERHEAD_BYTES + (long) Long.BYTES * page.length;
+    }
+
+    private long[] getPage(int pageIndex) {
+        int groupIndex = pageIndex >>> 5;
+        long group = groupIndex < groups.length ? groups[groupIndex] : 0;
+        int flags = (int) group << ~pageIndex;
+        return pages[((int) (group >>> 32) + Integer.bitCount(flags)) & (flags >> 31)];
+    }
+
+    /** Only the lowest 6 bits of {@code offset} count. There is no branch, because the flags are unpredictable. */
+    private static long readWord(long[] page, int offset) {
+        long flags = page[0] << ~offset;
+        return page[Long.bitCount(flags)] & (flags >> 63);
+    }
+
+    /** Returns the first non-empty page from {@code pageIndex}, or -1. */
+    private int findNextPage(int pageIndex) {
+        int ignoredFlags = ~(-1 << pageIndex);
+        for (int groupIndex = pageIndex >>> 5; groupIndex < groups.length; groupIndex++, ignoredFlags = 0) {
+            int flags = (int) groups[groupIndex] & ~ignoredFlags;
+            if (flags != 0) {
+                return groupIndex * PAGES_PER_GROUP + Integer.numberOfTrailingZeros(flags);
+            }
+        }
+        return -1;
+    }
+
+    /** Derives one set from another. Not thread-safe. */
+    public static final class Editor {
+        private static final long[][] NO_PAGES = {};
+
+        private final SparseBitmap original;
+
+        /** All 64 words of each changed page. */
+        private long[] @Nullable [] changedPages = NO_PAGES;
+
+        private int changedPageCount;
+        private int size;
+
+        private Editor(SparseBitmap original) {
+            this.original = original;
+            size = original.size;
+        }
+
+        public int size() {
+            return size;
+        }
+
+        /** Returns the heap that {@link #build} would release. */
+        public long getHeapBytes() {
+            return (long) Long.BYTES * (changedPageCount * WORDS_PER_PAGE + changedPages.length);
+        }
+
+        public long getWord(int wordIndex) {
+            long[] page = findChangedPage(wordIndex >>> 6);
+            return page == null ? original.getWord(wordIndex) : page[wordIndex % WORDS_PER_PAGE];
+        }
+
+        public void setWordBits(int wordIndex, long bits) {
+            long addedBits = bits & ~getWord(wordIndex);
+            if (addedBits != 0) {
+                getWritablePage(wordIndex >>> 6)[wordIndex % WORDS_PER_PAGE] |= addedBits;
+                size += Long.bitCount(addedBits);
+            }
+        }
+
+        public void clearWordBits(int wordIndex, long bits) {
+            long removedBits = bits & getWord(wordIndex);
+            if (removedBits != 0) {
+                getWritablePage(wordIndex >>> 6)[wordIndex % WORDS_PER_PAGE] &= ~removedBits;
+                size -= Long.bitCount(removedBits);
+            }
+        }
+
+        public SparseBitmap build() {
+            if (changedPageCount == 0 || size == 0) {
+                return size == 0 ? EMPTY : original;
+            }
+            long[] groups =
+                    new long[Math.max(original.groups.length, Math.ceilDiv(changedPages.length, PAGES_PER_GROUP))];
+            long[][] pages = new long[original.pages.length + changedPageCount][];
+            pages[0] = EMPTY_PAGE;
+            int pageCount = 0;
+            long pageBytes = original.pageBytes;
+            for (int groupIndex = 0; groupIndex < groups.length; groupIndex++) {
+                long group = (long) pageCount << 32;
+                for (int offset = 0; offset < PAGES_PER_GROUP; offset++) {
+                    long[] page = original.getPage(groupIndex * PAGES_PER_GROUP + offset);
+                    long[] words = findChangedPage(groupIndex * PAGES_PER_GROUP + offset);
+                    if (words != null) {
+                        pageBytes -= measurePage(page);
+                        page = compressPage(words);
+                        pageBytes += measurePage(page);
+                    }
+                    if (page != EMPTY_PAGE) {
+                        group |= 1L << offset;
+                        pages[++pageCount] = page;
+                    }
+                }
+                groups[groupIndex] = group;
+            }
+            return new SparseBitmap(groups, Arrays.copyOf(pages, pageCount + 1), size, pageBytes);
+        }
+
+        private static long[] compressPage(long[] words) {
+            long flags = 0;
+            for (int offset = 0; offset < WORDS_PER_PAGE; offset++) {
+                flags |= (words[offset] == 0 ? 0L : 1L) << offset;
+            }
+            if (flags == 0) {
+                return EMPTY_PAGE;
+            }
+            long[] page = new long[1 + Long.bitCount(flags)];
+            page[0] = flags;
+            for (int rank = 1; flags != 0; flags &= flags - 1) {
+                page[rank++] = words[Long.numberOfTrailingZeros(flags)];
+            }
+            return page;
+        }
+
+        private long @Nullable [] findChangedPage(int pageIndex) {
+            return pageIndex < changedPages.length ? changedPages[pageIndex] : null;
+        }
+
+        private long[] getWritablePage(int pageIndex) {
+            long[] words = findChangedPage(pageIndex);
+            if (words == null) {
+                if (pageIndex >= changedPages.length) {
+                    changedPages = Arrays.copyOf(changedPages, HashCommon.nextPowerOfTwo(pageIndex + 1));
+                }
+                words = new long[WORDS_PER_PAGE];
+                long[] page = original.getPage(pageIndex);
+                int rank = 1;
+                for (long flags = page[0]; flags != 0; flags &= flags - 1) {
+                    words[Long.numberOfTrailingZeros(flags)] = page[rank++];
+                }
+                changedPages[pageIndex] = words;
+                changedPageCount++;
+            }
+            return words;
+        }
+    }
+}

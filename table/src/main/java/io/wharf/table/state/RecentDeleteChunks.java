@@ -1,0 +1,92 @@
+package io.wharf.table.state;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.wharf.table.deletes.SparseBitmap;
+import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.IndexChunks;
+import io.wharf.table.proto.CheckpointChunk;
+import io.wharf.table.proto.StateCheckpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The recent positions of the files that have few of them, as checkpoint chunks of row addresses. Beside the descriptors, each scattered delete
+ * would change a chunk of 128 files. Only a table with stored sets has such chunks, and folds bound their total size.
+ */
+final class RecentDeleteChunks {
+    private static final int MAX_POSITION_COUNT = 4096;
+    private static final int ADDRESSES_PER_CHUNK = 1 << 18;
+
+    private RecentDeleteChunks() {}
+
+    /** Returns {@code segment} of {@code tree} as the chunks of descriptors store it. */
+    static TableSegment omitPositions(SegmentTree tree, TableSegment segment) {
+        return hasSeparatePositions(tree, segment)
+                ? segment.withMask(segment.getMask().withRecent(SparseBitmap.EMPTY))
+                : segment;
+    }
+
+    /** Returns whether the chunks of descriptors store the same for two versions of a segment of {@code tree}. */
+    static boolean haveSameRecord(SegmentTree tree, TableSegment first, TableSegment second) {
+        return first.getRows().equals(second.getRows())
+                && first.getMask().hasSameLayers(second.getMask())
+                && hasSeparatePositions(tree, first)
+                && hasSeparatePositions(tree, second);
+    }
+
+    private static boolean hasSeparatePositions(SegmentTree tree, TableSegment segment) {
+        return tree.hasStoredSets()
+                && segment.getRows() instanceof StoredFile
+                && segment.getMask().getRecent().size() <= MAX_POSITION_COUNT;
+    }
+
+    static void writeChunks(SegmentTree tree, IndexChunks.ChunkStore store, StateCheckpoint.Relation.Builder relation) {
+        if (!tree.hasStoredSets()) {
+            return;
+        }
+        RowIdSet.Builder addresses = new RowIdSet.Builder();
+        int addressCount = 0;
+        for (TableSegment file : tree.listFoldableFiles(0, 1, Integer.MAX_VALUE)) {
+            if (hasSeparatePositions(tree, file)) {
+                for (int position :
+                        PagedMask.EMPTY.withRecent(file.getMask().getRecent()).subtractMask(PagedMask.EMPTY)) {
+                    addresses.addId(file.getFirstRowId() + position);
+                    addressCount++;
+                }
+            }
+            if (addressCount >= ADDRESSES_PER_CHUNK) {
+                writeChunk(addresses.build(), store, relation);
+                addresses = new RowIdSet.Builder();
+                addressCount = 0;
+            }
+        }
+        if (addressCount > 0) {
+            writeChunk(addresses.build(), store, relation);
+        }
+    }
+
+    private static void writeChunk(
+            RowIdSet addresses, IndexChunks.ChunkStore store, StateCheckpoint.Relation.Builder relation) {
+        ByteString content = addresses.encodeSet();
+        ByteString hash = ByteString.copyFrom(
+                Hashing.sha256().hashBytes(content.asReadOnlyByteBuffer()).asBytes());
+        relation.addRecentDeleteChunks(store.storeChunk(
+                        hash, () -> CheckpointChunk.newBuilder().setDeletedAddresses(content)))
+                .addRecentDeleteChunkHashes(hash);
+    }
+
+    static SegmentTree applyChunk(SegmentTree tree, CheckpointChunk chunk) {
+        RowIdSet addresses = RowIdSet.decodeSet(chunk.getDeletedAddresses());
+        List<TableSegment> files = new ArrayList<>();
+        for (int rank = 0; rank < addresses.size(); ) {
+            TableSegment file = Objects.requireNonNull(tree.findFloor(addresses.getId(rank)));
+            SparseBitmap positions = TableSegment.findPositions(
+                    RowIdSet.createRange(file.getFirstRowId(), file.getRowCount()), addresses);
+            files.add(file.withMask(file.getMask().withRecent(positions)));
+            rank += Math.max(1, positions.size());
+        }
+        return tree.replaceSegments(files);
+    }
+}
