@@ -24,6 +24,9 @@ interface Accumulator {
     /** Adds the states of {@link #appendStates}, which start at {@code firstColumn} of {@code columns}. */
     void addStates(IntFunction<ColumnVector> columns, int firstColumn, int[] rows, int[] groups, int count);
 
+    /** Negates the states of the first {@code groupCount} groups, unless they are extremes. */
+    void negateStates(int groupCount);
+
     /** Appends copies of the states of the first {@code groupCount} groups. */
     void appendStates(List<ColumnVector> columns, int groupCount);
 
@@ -60,6 +63,13 @@ interface Accumulator {
             long[] states = getLongs(columns, firstColumn);
             for (int index = 0; index < count; index++) {
                 nullCounts[groups[index]] += states[rows[index]];
+            }
+        }
+
+        @Override
+        public void negateStates(int groupCount) {
+            for (int group = 0; group < groupCount; group++) {
+                nullCounts[group] = -nullCounts[group];
             }
         }
 
@@ -127,6 +137,14 @@ interface Accumulator {
         }
 
         @Override
+        public void negateStates(int groupCount) {
+            for (int group = 0; group < groupCount; group++) {
+                highs[group] = (lows[group] == Long.MIN_VALUE ? 1 : 0) - highs[group];
+                lows[group] = -lows[group];
+            }
+        }
+
+        @Override
         public void appendStates(List<ColumnVector> columns, int groupCount) {
             columns.add(Entries.createVector(Arrays.copyOf(lows, groupCount), groupCount));
             columns.add(Entries.createVector(Arrays.copyOf(highs, groupCount), groupCount));
@@ -167,6 +185,13 @@ interface Accumulator {
             for (int index = 0; index < count; index++) {
                 sums[groups[index]] =
                         sums[groups[index]].add((BigDecimal) Objects.requireNonNull(states.getValue(rows[index])));
+            }
+        }
+
+        @Override
+        public void negateStates(int groupCount) {
+            for (int group = 0; group < groupCount; group++) {
+                sums[group] = sums[group].negate();
             }
         }
 

@@ -15,6 +15,19 @@ final class EntryMerge implements EntrySource {
     private static final int MIN_RUN_LEAF_COUNT = 8;
     private static final int MAX_RUN_LEAF_COUNT = 128;
 
+    /** A merge of some columns stalls at a key with more entries in one run. */
+    private static final int MAX_KEY_ENTRY_COUNT = 2048;
+
+    /**
+     * What a merge reads.
+     *
+     * @param ranges in key order
+     * @param columnIndexes start with the key columns. Entries that are equal in these may be combined. Unless they are all columns, the
+     *     merge may {@link #isStalled stall}
+     * @param firstLeafCount how many leaves of each run the first round trip reads
+     */
+    record Request(List<KeyRange> ranges, List<Integer> columnIndexes, boolean isDescending, int firstLeafCount) {}
+
     private static final class Input {
         final RunCursor cursor;
 
@@ -30,29 +43,29 @@ final class EntryMerge implements EntrySource {
     private final RunLayout layout;
     private final boolean isDescending;
     private final List<Input> inputs = new ArrayList<>();
+    /** Without all columns, the order of one key's entries is unknown, so those must be in one batch. */
+    private final boolean hasAllColumns;
+
+    private boolean isStalled;
     private long consumedCount;
     private long lastConsumedTime;
 
-    /** {@code ranges} are in key order. {@code firstLeafCount} is how many leaves of each run the first round trip reads. */
-    EntryMerge(
-            PageLoader loader,
-            List<? extends ProjectionRun> runs,
-            List<KeyRange> ranges,
-            boolean isDescending,
-            int firstLeafCount) {
+    EntryMerge(PageLoader loader, List<? extends ProjectionRun> runs, Request request) {
         this.loader = loader;
-        this.isDescending = isDescending;
-        layout = loader.getLayout();
+        isDescending = request.isDescending;
+        hasAllColumns = request.columnIndexes.equals(loader.getLayout().listColumns());
+        layout = hasAllColumns ? loader.getLayout() : loader.getLayout().selectColumns(request.columnIndexes);
         int maxLeafCount =
                 Math.clamp(MAX_LEAF_COUNT / Math.max(1, runs.size()), MIN_RUN_LEAF_COUNT, MAX_RUN_LEAF_COUNT);
         for (ProjectionRun run : runs) {
-            inputs.add(new Input(new RunCursor(loader, run, ranges, isDescending, firstLeafCount, maxLeafCount)));
+            inputs.add(new Input(new RunCursor(loader, run, request, maxLeafCount)));
         }
     }
 
     /** Returns an ascending merge that will be read to its end. */
     static EntryMerge mergeRanges(PageLoader loader, List<? extends ProjectionRun> runs, List<KeyRange> ranges) {
-        return new EntryMerge(loader, runs, ranges, false, MAX_RUN_LEAF_COUNT);
+        return new EntryMerge(
+                loader, runs, new Request(ranges, loader.getLayout().listColumns(), false, MAX_RUN_LEAF_COUNT));
     }
 
     static EntryMerge mergeAll(PageLoader loader, List<? extends ProjectionRun> runs) {
@@ -94,6 +107,7 @@ final class EntryMerge implements EntrySource {
                 slices.add(slice);
             }
         }
+        isStalled = slices.isEmpty();
         SignedRows entries = Entries.concatenateSlices(layout.getTypes(), slices);
         consumedCount += Entries.countEntries(entries);
         if (boundRows != null) {
@@ -110,8 +124,15 @@ final class EntryMerge implements EntrySource {
         return inputs.isEmpty();
     }
 
+    /** Returns whether the merge cannot proceed. It has returned exactly the entries before {@link #getLastConsumedTime}. */
+    boolean isStalled() {
+        return isStalled;
+    }
+
     private int compareInOrder(RowBatch left, int leftRow, RowBatch right, int rightRow) {
-        int order = layout.compareEntries(left, leftRow, right, rightRow);
+        int order = hasAllColumns
+                ? layout.compareEntries(left, leftRow, right, rightRow)
+                : layout.compareKeys(left, leftRow, right, rightRow);
         return isDescending ? -order : order;
     }
 
@@ -125,7 +146,7 @@ final class EntryMerge implements EntrySource {
         int split = Entries.findFirst(
                 block.start(),
                 block.end(),
-                row -> (compareInOrder(rows, row, boundRows, boundRow) > 0) != isDescending);
+                row -> (compareInOrder(rows, row, boundRows, boundRow) >= (hasAllColumns ? 1 : 0)) != isDescending);
         Entries.Slice lower = new Entries.Slice(block.entries(), block.start(), split);
         Entries.Slice upper = new Entries.Slice(block.entries(), split, block.end());
         Entries.Slice remainder = isDescending ? lower : upper;
@@ -133,23 +154,45 @@ final class EntryMerge implements EntrySource {
         return isDescending ? upper : lower;
     }
 
+    private boolean needsEntries(Input input) {
+        Entries.Slice block = input.block;
+        return block == null
+                || (!hasAllColumns
+                        && block.end() - block.start() < MAX_KEY_ENTRY_COUNT
+                        && layout.compareKeys(
+                                        block.entries().rows(),
+                                        block.start(),
+                                        block.entries().rows(),
+                                        block.end() - 1)
+                                == 0);
+    }
+
+    private void appendBlock(Input input, Entries.Slice block) {
+        if (input.block == null) {
+            input.block = block.end() == 0 ? null : block;
+        } else {
+            List<Entries.Slice> blocks = List.of(input.block, block);
+            input.block = new Entries.Slice(
+                    Entries.concatenateSlices(layout.getTypes(), isDescending ? blocks.reversed() : blocks));
+        }
+    }
+
     /** Gives each input a block, and removes those that have no more entries. */
     private void fillBlocks() {
         while (true) {
             boolean isBlockMissing = false;
             for (Input input : inputs) {
-                while (input.block == null && input.cursor.hasLoadedBlock()) {
-                    SignedRows block = input.cursor.takeBlock();
-                    input.block = Entries.countEntries(block) == 0 ? null : new Entries.Slice(block);
+                while (needsEntries(input) && input.cursor.hasLoadedBlock()) {
+                    appendBlock(input, new Entries.Slice(input.cursor.takeBlock()));
                 }
-                isBlockMissing |= input.block == null && !input.cursor.isExhausted();
+                isBlockMissing |= needsEntries(input) && !input.cursor.isExhausted();
             }
             inputs.removeIf(input -> input.block == null && input.cursor.isExhausted());
             if (!isBlockMissing) {
                 return;
             }
             for (Input input : inputs) {
-                if (input.block == null || (input.cursor.isReadingAhead() && !input.cursor.hasLoadedBlock())) {
+                if (needsEntries(input) || (input.cursor.isReadingAhead() && !input.cursor.hasLoadedBlock())) {
                     input.cursor.requestPages();
                 }
             }

@@ -1,17 +1,19 @@
 package io.wharf.table.projection.run;
 
+import io.wharf.data.vector.BytesVector;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.projection.SignedRows;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Some columns of net entries, each as often as its count says. */
+/** Net entries, each as often as its count says. */
 final class EntryRows implements RowStream {
     private static final int MAX_BATCH_ROW_COUNT = 8192;
+    private static final long MAX_BATCH_BYTES = 4 << 20;
 
     private final EntrySource source;
-    private final List<Integer> columnIndexes;
 
     /** The batch whose repetitions are being returned. */
     private @Nullable SignedRows entries;
@@ -19,9 +21,8 @@ final class EntryRows implements RowStream {
     private int position;
     private long repetitionCount;
 
-    EntryRows(EntrySource source, List<Integer> columnIndexes) {
+    EntryRows(EntrySource source) {
         this.source = source;
-        this.columnIndexes = columnIndexes;
     }
 
     @Override
@@ -34,10 +35,10 @@ final class EntryRows implements RowStream {
             position = 0;
             if (Entries.countEntries(entries) > 0 && !hasRepetitions(entries)) {
                 position = Entries.countEntries(entries);
-                return entries.rows().selectColumns(columnIndexes);
+                return entries.rows();
             }
         }
-        int[] rows = new int[MAX_BATCH_ROW_COUNT];
+        int[] rows = new int[Math.clamp(MAX_BATCH_BYTES / measureLongestRow(entries.rows()), 1, MAX_BATCH_ROW_COUNT)];
         int rowCount = 0;
         while (rowCount < rows.length && position < Entries.countEntries(entries)) {
             rows[rowCount++] = position;
@@ -46,7 +47,20 @@ final class EntryRows implements RowStream {
                 repetitionCount = 0;
             }
         }
-        return entries.rows().selectColumns(columnIndexes).gather(rows, rowCount);
+        return entries.rows().gather(rows, rowCount);
+    }
+
+    private static long measureLongestRow(RowBatch rows) {
+        long sizeBytes = 1;
+        for (ColumnVector column : rows.columns()) {
+            sizeBytes += column instanceof BytesVector strings
+                    ? IntStream.range(0, rows.rowCount())
+                            .map(strings::getLength)
+                            .max()
+                            .orElse(0)
+                    : Long.BYTES;
+        }
+        return sizeBytes;
     }
 
     /** Throws XX001 if a count is negative. */

@@ -81,6 +81,11 @@ abstract class Extreme implements Accumulator {
     }
 
     @Override
+    public final void negateStates(int groupCount) {
+        throw new UnsupportedOperationException("an extreme cannot be subtracted");
+    }
+
+    @Override
     public final void appendStates(List<ColumnVector> columns, int groupCount) {
         columns.add(buildValues(groupCount));
         columns.add(Entries.createVector(Arrays.copyOf(netCounts, groupCount), groupCount));

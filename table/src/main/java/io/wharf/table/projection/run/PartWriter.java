@@ -1,6 +1,7 @@
 package io.wharf.table.projection.run;
 
 import com.google.protobuf.ByteString;
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
@@ -18,6 +19,7 @@ final class PartWriter {
     static final int FORMAT_VERSION = 1;
 
     private static final int MAX_LEAF_ENTRY_COUNT = 1024;
+    private static final int MAX_LEAF_STRING_BYTES = 64 << 10;
 
     /** A node holds the cells of up to this fraction of a full node's entries. So a query that covers a node rarely reads it. */
     private static final int CELLS_PER_NODE = 6;
@@ -116,7 +118,7 @@ final class PartWriter {
         RowBatch keys = entries.rows().selectColumns(keyColumns);
         int start = slice.start();
         while (start < limit && (isLast || start + leafEntryCount <= limit)) {
-            int count = Math.min(leafEntryCount, limit - start);
+            int count = limitStringBytes(columns, start, Math.min(leafEntryCount, limit - start));
             ByteWriter page = PageWriter.startPage(options.leafBytes() * 5 / 4);
             pages.getEncoder().writePage(columns, start, start + count, page);
             leafEntryCount = Math.clamp((long) count * options.leafBytes() / page.getSize(), 1, MAX_LEAF_ENTRY_COUNT);
@@ -135,6 +137,19 @@ final class PartWriter {
         }
         buffered = new Entries.Slice(entries, start, slice.end());
         consumedCount = limit - start;
+    }
+
+    /** Returns how many of {@code maxCount} entries a leaf can have, whose decoded strings may be much larger than it. */
+    private static int limitStringBytes(List<ColumnVector> columns, int start, int maxCount) {
+        int count = maxCount;
+        for (ColumnVector column : columns) {
+            if (column instanceof BytesVector strings) {
+                int[] offsets = strings.getOffsets();
+                count = Entries.findFirst(
+                        1, count, index -> offsets[start + index] - offsets[start] > MAX_LEAF_STRING_BYTES);
+            }
+        }
+        return count;
     }
 
     private void addChild(int nodeIndex, Node.Reference child, RowBatch key) {

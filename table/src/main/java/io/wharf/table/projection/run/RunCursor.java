@@ -1,6 +1,9 @@
 package io.wharf.table.projection.run;
 
 import com.google.common.collect.Iterators;
+import io.wharf.data.SqlType;
+import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.table.projection.SignedRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class RunCursor {
     /** An unloaded node takes this share of a window, so that several are loaded together. */
     private static final int NODES_PER_WINDOW = 16;
+
+    /** A leaf with a large value counts as several. */
+    private static final int BYTES_PER_WEIGHT = 16 << 10;
 
     /** Keeps the decoded blocks of a merge in the processor's cache. */
     private static final int MAX_BLOCK_LEAF_COUNT = 8;
@@ -38,6 +44,8 @@ final class RunCursor {
     private final PageLoader loader;
     private final boolean isDescending;
     private final int maxWindow;
+    private final List<Integer> columnIndexes;
+    private final List<SqlType> types;
 
     /** The unread subtrees, in the order of the cursor. */
     private final Deque<Item> items = new ArrayDeque<>();
@@ -48,17 +56,14 @@ final class RunCursor {
     /** How many leaves the next request has. It doubles with each block. */
     private int window;
 
-    RunCursor(
-            PageLoader loader,
-            ProjectionRun run,
-            List<KeyRange> ranges,
-            boolean isDescending,
-            int firstWindow,
-            int maxWindow) {
+    RunCursor(PageLoader loader, ProjectionRun run, EntryMerge.Request request, int maxWindow) {
         this.loader = loader;
-        this.isDescending = isDescending;
         this.maxWindow = maxWindow;
-        window = Math.min(firstWindow, maxWindow);
+        isDescending = request.isDescending();
+        columnIndexes = request.columnIndexes();
+        types = loader.getLayout().selectTypes(columnIndexes);
+        window = Math.min(request.firstLeafCount(), maxWindow);
+        List<KeyRange> ranges = request.ranges();
         roots = Iterators.concat(Iterators.transform(
                 (isDescending ? ranges.reversed() : ranges).iterator(),
                 range -> iterateRoots(run, range.restrictTo(run))));
@@ -97,7 +102,9 @@ final class RunCursor {
                 expandNode(item, item.request.getNode(item.reference));
             } else {
                 requestedItems.add(item);
-                weight += item.reference.isLeaf() ? 1 : Math.ceilDiv(window, NODES_PER_WINDOW);
+                weight += item.reference.isLeaf()
+                        ? Math.ceilDiv(item.reference.page().length(), BYTES_PER_WEIGHT)
+                        : Math.ceilDiv(window, NODES_PER_WINDOW);
             }
         }
         requestedItems.reversed().forEach(items::addFirst);
@@ -110,7 +117,7 @@ final class RunCursor {
             slices.add(selectEntries(items.removeFirst()));
         }
         window = Math.min(2 * window, maxWindow);
-        return Entries.concatenateSlices(loader.getLayout().getTypes(), isDescending ? slices.reversed() : slices);
+        return Entries.concatenateSlices(types, isDescending ? slices.reversed() : slices);
     }
 
     private void expandNode(Item item, Node node) {
@@ -129,8 +136,11 @@ final class RunCursor {
     private Entries.Slice selectEntries(Item item) {
         RunLayout layout = loader.getLayout();
         ColumnPage leaf = Objects.requireNonNull(item.request).getLeaf();
-        int columnCount = layout.getTypes().size();
-        SignedRows entries = new SignedRows(leaf.getLeadingColumns(columnCount), leaf.getLongs(columnCount));
+        List<ColumnVector> columns = new ArrayList<>(columnIndexes.size());
+        columnIndexes.forEach(index -> columns.add(leaf.getColumn(index)));
+        SignedRows entries = new SignedRows(
+                new RowBatch(columns, leaf.getRowCount()),
+                leaf.getLongs(layout.getTypes().size()));
         int baseOrdinal = item.reference.firstOrdinal();
         int start = item.range.findStart(entries.rows(), Math.max(0, item.part.getFirstOrdinal() - baseOrdinal));
         int end = Math.min(item.range.findEnd(entries.rows(), start), item.part.getEndOrdinal() - baseOrdinal);

@@ -6,6 +6,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.projection.ProjectionShape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,15 @@ final class RunLayout {
                 .toList();
         aggregates = Aggregate.listAggregates(shape.measures(), shape.columnTypes());
         hasEqualPrefixes = getKeyTypes().stream().anyMatch(ValueOrder::hasEqualRepresentations);
+    }
+
+    /** Returns the layout of entries that have only {@code columnIndexes}, which start with the key columns. */
+    RunLayout selectColumns(List<Integer> columnIndexes) {
+        return new RunLayout(new ProjectionShape(selectTypes(columnIndexes), getPrefixCount(), List.of(), List.of()));
+    }
+
+    List<Integer> listColumns() {
+        return IntStream.range(0, getTypes().size()).boxed().toList();
     }
 
     ProjectionShape getShape() {

@@ -19,7 +19,7 @@ record RunOptions(
         int minChartCellEntryCount,
         int entriesPerTotal,
         int totalsPageRowCount) {
-    static final RunOptions DEFAULT = new RunOptions(2560, 96, 24, 192, 48, 8, 96);
+    static final RunOptions DEFAULT = new RunOptions(3072, 96, 24, 256, 48, 8, 96);
 
     /** For a run that only a merge will read. */
     static final RunOptions WITHOUT_TOTALS = new RunOptions(8192, 96, 24, 0, 0, 8, 96);

@@ -44,7 +44,7 @@ public final class RunReader implements ProjectionReader {
         RunSelection entries = selectEntries(selection);
         TimeRanges times = TimeRanges.create(selection);
         Totals totals = new Totals(layout, groupColumnIndexes, Aggregate.listAggregates(measures, layout.getTypes()));
-        if (totals.getAggregates().stream().noneMatch(Aggregate::isExtreme)) {
+        if (!totals.hasExtremes()) {
             entries.addSignedEntries(times, totals);
         } else if (TotalsScan.hasStoredTotals(layout, totals)) {
             ExtremeSearch.resolveExtremes(entries, times, totals, entries.addSignedEntries(times, totals));
@@ -57,14 +57,12 @@ public final class RunReader implements ProjectionReader {
     @Override
     public RowStream readRows(
             Selection selection, List<Integer> columnIndexes, TimeOrder order, @Nullable Integer expectedRowCount) {
-        RunSelection entries = selectEntries(selection);
-        TimeRanges times = TimeRanges.create(selection);
-        int rowCount = Objects.requireNonNullElse(expectedRowCount, Integer.MAX_VALUE);
-        return new EntryRows(
-                order == TimeOrder.UNORDERED
-                        ? OrderedEntries.mergeOnDemand(entries, times, false, rowCount)
-                        : OrderedEntries.openEntries(entries, times, order == TimeOrder.DESCENDING, rowCount),
-                columnIndexes);
+        return new EntryRows(SelectedEntries.openEntries(
+                selectEntries(selection),
+                TimeRanges.create(selection),
+                columnIndexes,
+                order,
+                Objects.requireNonNullElse(expectedRowCount, Integer.MAX_VALUE)));
     }
 
     /** Returns all net entries in key order, also those with a negative count. */

@@ -1,5 +1,6 @@
 package io.wharf.table.projection.run;
 
+import com.google.common.primitives.UnsignedLong;
 import io.wharf.data.vector.LongVector;
 import io.wharf.table.projection.ProjectionReader.Selection;
 import java.util.ArrayList;
@@ -112,6 +113,35 @@ record TimeRanges(List<Range> ranges, int nullTag) {
     int findContainingTag(long first, long last) {
         Range range = findRange(last);
         return range != null && range.first <= first ? range.tag : NO_TAG;
+    }
+
+    /**
+     * Returns the times from {@code first} to {@code last} that are not selected, with the tag of those that are. It returns null unless
+     * only one range overlaps those times, and it lacks some, but at most {@code maxShare} of them.
+     */
+    @Nullable
+    TimeRanges findExcess(long first, long last, double maxShare) {
+        Range range = findRange(first);
+        if (range == null || range.first > last || (range.last < last && overlapsTimes(range.last + 1, last))) {
+            return null;
+        }
+        List<Range> excess = new ArrayList<>();
+        if (first < range.first) {
+            excess.add(new Range(first, range.first - 1, range.tag));
+        }
+        if (range.last < last) {
+            excess.add(new Range(range.last + 1, last, range.tag));
+        }
+        double excessLength = excess.stream()
+                .mapToDouble(part -> measureLength(part.first, part.last))
+                .sum();
+        return excess.isEmpty() || excessLength > maxShare * measureLength(first, last)
+                ? null
+                : new TimeRanges(excess, NO_TAG);
+    }
+
+    private static double measureLength(long first, long last) {
+        return UnsignedLong.fromLongBits(last - first).doubleValue() + 1;
     }
 
     /**

@@ -145,6 +145,26 @@ final class Totals {
         }
     }
 
+    boolean hasExtremes() {
+        return aggregates.stream().anyMatch(Aggregate::isExtreme);
+    }
+
+    /** Subtracts {@code other}, an {@link #createEmptyCopy empty copy} without extremes that was added to, and negates that. */
+    void subtractTotals(Totals other) {
+        int groupCount = other.getGroupCount();
+        for (int group = 0; group < groupCount; group++) {
+            other.rowCounts[group] = -other.rowCounts[group];
+        }
+        for (Accumulator accumulator : other.accumulators) {
+            accumulator.negateStates(groupCount);
+        }
+        RowBatch negated = other.buildBatch();
+        int[] rows = Indexes.createRange(0, groupCount);
+        int[] numbers = other.listTags();
+        findGroups(negated::getColumn, _ -> rows, numbers, groupCount);
+        addStates(negated::getColumn, createMapping(groupColumns, aggregates), rows, numbers);
+    }
+
     int[] listTags() {
         return groups.buildColumns(new ColumnVector[0]);
     }

@@ -21,13 +21,20 @@ final class TotalsScan {
     private static final int MAX_ROUND_PAGE_COUNT = 1024;
     private static final int MAX_ROUND_BYTES = 4 << 20;
 
+    /** A cell that lies mostly in a range is taken, and the rest of it is subtracted. For a smaller cell, that saves no page. */
+    private static final int MIN_SUBTRACTION_ENTRY_COUNT = 1024;
+
+    private static final double MAX_EXCESS_SHARE = 0.4;
+
     private sealed interface Visit {}
 
     /** {@code ordinals} are the starts and ends of the ascending ranges of entries that remain to be added. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record ChildVisit(KeyRange range, Part part, Node.Reference reference, int[] ordinals) implements Visit {}
+    private record ChildVisit(KeyRange range, Part part, Node.Reference reference, int[] ordinals, boolean isSubtracted)
+            implements Visit {}
 
-    private record CellVisit(Part part, Node node, int cell, int grouping, int tag) implements Visit {}
+    private record CellVisit(Part part, Node node, int cell, int grouping, int tag, boolean isSubtracted)
+            implements Visit {}
 
     /** {@code part} is the last of {@code span}. */
     private record SpanVisit(Part part, ProjectionSpan span, int grouping, int tag) implements Visit {}
@@ -41,6 +48,10 @@ final class TotalsScan {
     /** For each stored grouping, or null if it cannot serve {@link #totals}. */
     private final Totals.@Nullable Mapping[] mappings;
 
+    /** The excess of the cells that were taken although they extend beyond their range. */
+    private @Nullable Totals excess;
+
+    private final boolean maySubtract;
     private final long[] entryCounts;
     private final Deque<Visit> visits = new ArrayDeque<>();
 
@@ -49,6 +60,7 @@ final class TotalsScan {
         this.totals = totals;
         layout = loader.getLayout();
         entryCounts = new long[tagLimit];
+        maySubtract = !totals.hasExtremes();
         mappings = new Totals.Mapping[layout.getGroupings().size()];
         for (int index = 0; index < mappings.length; index++) {
             List<Integer> grouping = layout.getGroupings().get(index);
@@ -72,6 +84,9 @@ final class TotalsScan {
             }
         }
         scan.runVisits();
+        if (scan.excess != null) {
+            totals.subtractTotals(scan.excess);
+        }
         return scan.entryCounts;
     }
 
@@ -88,6 +103,16 @@ final class TotalsScan {
         return layout.getAggregates().containsAll(totals.getAggregates());
     }
 
+    private Totals selectTotals(boolean isSubtracted) {
+        if (!isSubtracted) {
+            return totals;
+        }
+        if (excess == null) {
+            excess = totals.createEmptyCopy();
+        }
+        return excess;
+    }
+
     private void addParts(KeyRange range, ProjectionRun run) {
         List<Part> parts = range.selectParts(run);
         int index = parts.size() - 1;
@@ -98,7 +123,7 @@ final class TotalsScan {
                 visits.add(span);
             } else if (range.mayOverlapTimes(part)) {
                 visits.add(new ChildVisit(
-                        range, part, part.getRoot(), new int[] {part.getFirstOrdinal(), part.getEndOrdinal()}));
+                        range, part, part.getRoot(), new int[] {part.getFirstOrdinal(), part.getEndOrdinal()}, false));
             }
             index -= span == null ? 1 : span.span.getPartCount();
         }
@@ -142,7 +167,8 @@ final class TotalsScan {
                         round.add(new StartedVisit(visit, request));
                     }
                 }
-                memory.resizeTo(roundBytes + 2 * totals.getSizeBytes());
+                memory.resizeTo(
+                        roundBytes + 2 * (totals.getSizeBytes() + (excess == null ? 0 : excess.getSizeBytes())));
                 loader.loadPages();
                 while (!round.isEmpty()) {
                     finishVisit(round.removeLast());
@@ -169,18 +195,20 @@ final class TotalsScan {
                 totals.addTotals(page::getColumn, mapping, 0, page.getRowCount(), tag, part.getKeyBounds(layout), 0);
                 entryCounts[tag] += span.getEntryCount();
             }
-            case CellVisit(Part _, Node node, int cell, int grouping, int tag) -> {
+            case CellVisit(Part _, Node node, int cell, int grouping, int tag, boolean isSubtracted) -> {
                 Totals.Mapping mapping = Objects.requireNonNull(mappings[grouping]);
                 int start = node.getFirstTotalsRow(cell, grouping);
-                totals.addTotals(
-                        started.request.getColumns(mapping.types())::getColumn,
-                        mapping,
-                        start,
-                        start + node.getTotalsRowCount(cell, grouping),
-                        tag,
-                        node.cellKeys,
-                        cell);
-                entryCounts[tag] += node.cellEndOrdinals[cell] - node.cellFirstOrdinals[cell];
+                selectTotals(isSubtracted)
+                        .addTotals(
+                                started.request.getColumns(mapping.types())::getColumn,
+                                mapping,
+                                start,
+                                start + node.getTotalsRowCount(cell, grouping),
+                                tag,
+                                node.cellKeys,
+                                cell);
+                entryCounts[tag] +=
+                        (isSubtracted ? -1L : 1L) * (node.cellEndOrdinals[cell] - node.cellFirstOrdinals[cell]);
             }
         }
     }
@@ -208,7 +236,7 @@ final class TotalsScan {
             if (remaining.overlapsRange(node.ordinals[child], node.ordinals[child + 1])
                     && range.mayOverlapKeys(node.keys, child)) {
                 int[] ordinals = remaining.copyRange(node.ordinals[child], node.ordinals[child + 1]);
-                visits.add(new ChildVisit(range, visit.part, node.getChild(child), ordinals));
+                visits.add(new ChildVisit(range, visit.part, node.getChild(child), ordinals, visit.isSubtracted));
             }
         }
     }
@@ -226,6 +254,7 @@ final class TotalsScan {
         }
         int tag = times.nullTag();
         boolean overlaps = times.includesNull();
+        TimeRanges excessTimes = null;
         LongVector firstTimes = layout.getTimes(node.cellKeys);
         if (!firstTimes.isNull(cell)) {
             ProjectionPart part = visit.part.getDescriptor();
@@ -233,6 +262,9 @@ final class TotalsScan {
             long lastTime = Math.min(node.cellLastTimes[cell], part.getMaxTime());
             tag = times.findContainingTag(firstTime, lastTime);
             overlaps = times.overlapsTimes(firstTime, lastTime);
+            if (maySubtract && tag == TimeRanges.NO_TAG && end - start >= MIN_SUBTRACTION_ENTRY_COUNT) {
+                excessTimes = times.findExcess(firstTime, lastTime, MAX_EXCESS_SHARE);
+            }
             if (range.isSortedByTime() && (node.startsSeries(cell) || firstTime <= times.getFirstTime())) {
                 remaining.removeRange(0, start);
             }
@@ -242,11 +274,18 @@ final class TotalsScan {
                 remaining.removeRange(end, Integer.MAX_VALUE);
             }
         }
-        int grouping = tag != TimeRanges.NO_TAG && remaining.containsRange(start, end)
-                ? chooseGrouping(index -> node.getTotalsRowCount(cell, index))
-                : -1;
+        boolean isUsable = (tag != TimeRanges.NO_TAG || excessTimes != null) && remaining.containsRange(start, end);
+        int grouping = isUsable ? chooseGrouping(index -> node.getTotalsRowCount(cell, index)) : -1;
+        if (grouping >= 0 && excessTimes != null) {
+            tag = excessTimes.ranges().getFirst().tag();
+            KeyRange excessRange = new KeyRange(layout, range.prefixes(), range.row(), excessTimes);
+            visitNode(
+                    new ChildVisit(
+                            excessRange, visit.part, visit.reference, new int[] {start, end}, !visit.isSubtracted),
+                    node);
+        }
         if (grouping >= 0) {
-            visits.add(new CellVisit(visit.part, node, cell, grouping, tag));
+            visits.add(new CellVisit(visit.part, node, cell, grouping, tag, visit.isSubtracted));
         }
         if (grouping >= 0 || !overlaps) {
             remaining.removeRange(start, end);
@@ -287,10 +326,11 @@ final class TotalsScan {
                             rowCount);
         }
         for (int index = 0; index < rowCount; index++) {
-            entryCounts[tags[index]]++;
+            entryCounts[tags[index]] += visit.isSubtracted ? -1 : 1;
         }
         if (rowCount > 0) {
-            totals.addEntries(leaf::getColumn, leaf.getLongs(layout.getTypes().size()), rows, tags, rowCount);
+            selectTotals(visit.isSubtracted)
+                    .addEntries(leaf::getColumn, leaf.getLongs(layout.getTypes().size()), rows, tags, rowCount);
         }
     }
 }

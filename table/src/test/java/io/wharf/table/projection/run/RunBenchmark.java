@@ -54,7 +54,7 @@ import java.util.stream.Stream;
 
 /**
  * Prints the size of one projection's runs, the CPU time of writing them, and the pages, round trips and CPU time of each query shape.
- * Arguments: a directory, {@code customer} or {@code time}, the table's row count, its hours, the {@link ShipmentHistory#customerStride},
+ * Arguments: a directory, {@code customer}, {@code time} or {@code time-with-customer}, the table's row count, its hours, the {@link ShipmentHistory#customerStride},
  * and optionally the components of {@link RunOptions}. journal/projection-runs.md has the command and the results.
  */
 public final class RunBenchmark {
@@ -114,19 +114,26 @@ public final class RunBenchmark {
     private final Map<String, ByteString> objects = new HashMap<>();
     private final List<ProjectionRun> runs = new ArrayList<>();
 
-    private RunBenchmark(TableStorage storage, ShipmentHistory history, boolean isByCustomer, RunOptions options) {
+    private RunBenchmark(TableStorage storage, ShipmentHistory history, String kind, RunOptions options) {
         this.storage = storage;
         this.history = history;
-        this.isByCustomer = isByCustomer;
-        columns = IntStream.range(isByCustomer ? CUSTOMER : TIME, isByCustomer ? WEIGHT + 2 : WEIGHT + 1)
-                .boxed()
-                .toList();
+        isByCustomer = kind.equals("customer");
+        columns = switch (kind) {
+            case "customer" -> List.of(CUSTOMER, TIME, WEIGHT + 1, STATUS, CARRIER, DESTINATION, CHARGE, WEIGHT);
+            case "time" -> List.of(TIME, STATUS, CARRIER, DESTINATION, CHARGE, WEIGHT);
+            default -> List.of(TIME, STATUS, CARRIER, DESTINATION, CHARGE, WEIGHT, CUSTOMER);
+        };
+        List<List<Integer>> groupings = new ArrayList<>(
+                isByCustomer
+                        ? List.of(findColumns(STATUS), findColumns(CARRIER))
+                        : List.of(findColumns(STATUS), findColumns(CARRIER, STATUS), findColumns(DESTINATION)));
+        if (!isByCustomer && columns.contains(CUSTOMER)) {
+            groupings.add(findColumns(CUSTOMER));
+        }
         shape = new ProjectionShape(
                 columns.stream().map(ShipmentHistory.TYPES::get).toList(),
                 isByCustomer ? 1 : 0,
-                isByCustomer
-                        ? List.of(findColumns(STATUS), findColumns(CARRIER))
-                        : List.of(findColumns(STATUS), findColumns(CARRIER, STATUS), findColumns(DESTINATION)),
+                groupings,
                 List.of(
                         new Measure(MeasureKind.SUM, columns.indexOf(CHARGE)),
                         new Measure(MeasureKind.SUM, columns.indexOf(WEIGHT)),
@@ -146,8 +153,7 @@ public final class RunBenchmark {
                 : new RunOptions(sizes[0], sizes[1], sizes[2], sizes[3], sizes[4], sizes[5], sizes[6]);
         try (TestDatabase database = new TestDatabase(
                 new InMemoryObjectStore(), TableStorage.Options.createDefault(Path.of(arguments[0]), 1 << 29))) {
-            RunBenchmark benchmark =
-                    new RunBenchmark(database.storage, history, arguments[1].equals("customer"), options);
+            RunBenchmark benchmark = new RunBenchmark(database.storage, history, arguments[1], options);
             benchmark.writeRuns();
             benchmark.measureQueries();
         }
@@ -323,6 +329,8 @@ public final class RunBenchmark {
                                     TimeOrder.UNORDERED,
                                     null)
                             .readAllBatches()));
+        }
+        if (columns.contains(CUSTOMER)) {
             shapes.add(new QueryShape(
                     "sum by customer",
                     4,

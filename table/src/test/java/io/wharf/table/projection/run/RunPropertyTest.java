@@ -2,6 +2,7 @@ package io.wharf.table.projection.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.wharf.data.Values;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.TableStorage;
@@ -28,13 +29,15 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares the readers of runs with a scan of a list, while rows change and runs are written, merged and truncated. */
+@Tag("slow")
 class RunPropertyTest {
-    private static final int SEED_COUNT = Integer.getInteger("wharf.seedCount", 40);
+    private static final int SEED_COUNT = Integer.getInteger("wharf.seedCount", 36);
 
     @TempDir
     private Path directory;
@@ -49,7 +52,7 @@ class RunPropertyTest {
         try (TestDatabase database = new TestDatabase(directory)) {
             Scenario scenario = new Scenario(new Random(seed * 7919L), database.storage);
             for (int step = 0; step < 8; step++) {
-                scenario.changeRows(step == 0 ? 5000 : 600);
+                scenario.changeRows(step == 0 ? 9000 : 600);
                 scenario.maintainRuns();
                 for (int query = 0; query < 6; query++) {
                     scenario.checkTotals();
@@ -216,7 +219,8 @@ class RunPropertyTest {
             Selection selection = createSelection();
             TimeOrder order = generator.pickOne(List.of(TimeOrder.values()));
             List<Integer> columns =
-                    IntStream.range(0, shape.columnTypes().size()).boxed().toList();
+                    new ArrayList<>(generator.pickColumns(shape.columnTypes().size(), 6));
+            columns.addFirst(shape.getTimeColumnIndex());
             List<List<@Nullable Object>> rows = new ArrayList<>();
             for (RowBatch batch : createReader()
                     .readRows(selection, columns, order, random.nextBoolean() ? null : 20)
@@ -225,11 +229,12 @@ class RunPropertyTest {
             }
             assertThat(formatRows(rows))
                     .as("%s of %s", order, shape)
-                    .isEqualTo(formatRows(model.selectRows(selection)));
+                    .isEqualTo(formatRows(
+                            Lists.transform(model.selectRows(selection), row -> RowModel.selectValues(row, columns))));
             if (order != TimeOrder.UNORDERED) {
                 assertThat(order == TimeOrder.ASCENDING ? rows : rows.reversed())
-                        .isSortedAccordingTo(
-                                Comparator.comparing(model::getTime, Comparator.nullsLast(Comparator.naturalOrder())));
+                        .isSortedAccordingTo(Comparator.comparing(
+                                row -> (Long) row.getFirst(), Comparator.nullsLast(Comparator.naturalOrder())));
             }
         }
 

@@ -8,6 +8,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.data.vector.RowStream;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.table.TableStorage;
 import io.wharf.table.TestDatabase;
@@ -165,6 +166,28 @@ class RunReaderTest {
                 .readAllBatches();
         assertThat(batches).hasSizeGreaterThan(2);
         assertThat(batches.stream().mapToInt(RowBatch::rowCount).sum()).isEqualTo(40_000);
+    }
+
+    @Test
+    void boundsBatchesOfLargeRepeatedValues() {
+        ProjectionShape shape =
+                new ProjectionShape(List.of(SqlType.TIMESTAMPTZ, SqlType.TEXT), 0, List.of(), List.of());
+        String text = "x".repeat(100_000);
+        long[] counts = LongStream.range(0, 300).map(row -> row == 0 ? 300 : 1).toArray();
+        RowBatch rows = RowBatch.of(
+                shape.columnTypes(),
+                LongStream.range(0, 300)
+                        .mapToObj(row -> List.<Object>of(row, text))
+                        .toList());
+        RowStream stream = new RunReader(
+                        database.storage, shape, List.of(MemoryRun.create(shape, new SignedRows(rows, counts))))
+                .readRows(selectRows(0, 1), List.of(1), TimeOrder.ASCENDING, null);
+        int rowCount = 0;
+        for (RowBatch batch = stream.readBatch(); batch != null; batch = stream.readBatch()) {
+            assertThat(batch.getSizeBytes()).isLessThan(5 << 20);
+            rowCount += batch.rowCount();
+        }
+        assertThat(rowCount).isEqualTo(599);
     }
 
     @Test
