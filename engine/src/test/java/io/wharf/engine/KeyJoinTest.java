@@ -62,6 +62,26 @@ class KeyJoinTest extends EngineTestBase {
     }
 
     @Test
+    void readsRowSlotsForSparseKeysAndPagesForDenseOnes() {
+        local.execute("CREATE TABLE t (k int PRIMARY KEY, n int, label text); CREATE TABLE s (k int)");
+        for (int file = 0; file < 8; file++) {
+            local.execute("INSERT INTO t SELECT 2 * n, n, md5(n::text) FROM generate_series(%d, %d) n"
+                    .formatted(file * 25_000, file * 25_000 + 24_999));
+        }
+        local.execute("INSERT INTO s SELECT 3001 * n FROM generate_series(0, 150) n");
+        String sql = "UPDATE t SET n = t.n + 1 FROM (SELECT k FROM s UNION ALL"
+                + " SELECT 2 * n + 1 FROM generate_series(1, 20000) n) s WHERE t.k = s.k";
+        assertThat(remote.query("EXPLAIN " + sql)).anyMatch(line -> line.contains("Key join on t"));
+        long fetchedBytes = cluster.countFetchedBytes();
+        remote.execute("BEGIN; " + sql + "; ROLLBACK");
+        assertThat(cluster.countFetchedBytes() - fetchedBytes).isBetween(100_000L, 1_500_000L);
+        assertThat(observeWrite(sql, true)).isEqualTo(observeWrite(sql, false));
+
+        local.execute("INSERT INTO s SELECT k FROM t WHERE k BETWEEN 70000 AND 120000 AND k % 3001 <> 0");
+        assertThat(observeWrite(sql, true)).isEqualTo(observeWrite(sql, false));
+    }
+
+    @Test
     void joinsByKeyIfAConditionOnTheTargetIsNotSelective() {
         local.execute("CREATE TABLE t (k int PRIMARY KEY, status int, n int); CREATE TABLE s (k int)");
         local.execute(

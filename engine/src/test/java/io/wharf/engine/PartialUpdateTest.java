@@ -57,6 +57,27 @@ class PartialUpdateTest extends EngineTestBase {
     }
 
     @Test
+    void anUpdateOfANarrowTableNeitherFetchesNorCopiesLargeValues() {
+        local.execute("CREATE TABLE documents (id bigint PRIMARY KEY, revision int, body text)");
+        String update = "UPDATE documents SET revision = revision + 1 WHERE id IN (5, 700)";
+        // The plan of these runs must not be reused once the table has large values.
+        for (int run = 0; run < 3; run++) {
+            remote.execute(update);
+        }
+        String body = "(SELECT string_agg(md5((n * 1000 + k)::text), '' ORDER BY k) FROM generate_series(1, 120) k)";
+        local.execute("INSERT INTO documents SELECT n, 0, %s FROM generate_series(1, 1000) n".formatted(body));
+        assertThat(remote.query("SELECT count(*) FROM documents")).containsExactly("1000");
+        long fetchedBytes = cluster.countFetchedBytes();
+
+        remote.execute(update);
+
+        assertThat(cluster.countFetchedBytes() - fetchedBytes).isLessThan(10_000L);
+        assertThat(listStoredColumnNames()).containsExactly("id", "revision");
+        assertThat(local.query("SELECT revision, body = %s FROM documents d(n) WHERE n = 700".formatted(body)))
+                .containsExactly("1|t");
+    }
+
+    @Test
     void copiesTheRowsOfANarrowTableOrOfAChangedKey() {
         cluster.compactTables(databaseName);
         local.execute("UPDATE accounts SET balance = 0");

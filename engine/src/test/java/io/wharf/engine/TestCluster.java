@@ -209,6 +209,16 @@ final class TestCluster implements AutoCloseable {
                 service -> service.getEnvironment().tableStorage().setMinInheritedColumnCount(count));
     }
 
+    /** Returns the bytes of data files and indexes that all nodes have fetched. */
+    long countFetchedBytes() {
+        return commitServices.stream()
+                .mapToLong(service -> service.getEnvironment()
+                        .tableStorage()
+                        .getReadStatistics()
+                        .getFetchedBytes())
+                .sum();
+    }
+
     void createDatabase(String name) {
         commitServices.getFirst().createDatabase(name);
     }

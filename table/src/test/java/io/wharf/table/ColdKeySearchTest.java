@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import io.wharf.table.write.Changes;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -150,12 +151,62 @@ class ColdKeySearchTest {
             var _ = updateRows(100);
             completeRuns();
         }
-        StoredIndex index = Objects.requireNonNull(PrimaryKeyRuns.findSearchedIndex(getTable(writer)));
+        StoredIndex index = getPrimaryIndex();
         assertThat(index.countEntries()).isBetween(3000L, 4300L);
         assertThat(index.listUncoveredSegments(getTable(writer).getTree())).hasSizeBetween(FILE_COUNT, FILE_COUNT + 2);
         ReadStatistics reads = measureSearch(updatedNumbers[0]);
         assertThat(reads.getRequestCount()).isBetween(3L, 14L);
         assertThat(reads.getFetchedBytes()).isLessThan(10_000);
+    }
+
+    @Test
+    void aFlushCoversUpdatedRowsButNotNewAscendingOnes() {
+        format.raiseVersion(ClusterFormat.LATEST_VERSION);
+        loadTable(KeyKind.CONSECUTIVE);
+        for (int round = 0; round < 4; round++) {
+            updateRows(100);
+        }
+        completeRuns();
+        long entryCount = getPrimaryIndex().countEntries();
+        updateRows(20);
+        writer.commitWorkspace(TestDatabase.insertRows(
+                writer.beginTransaction(),
+                createRows(LongStream.range(ROW_COUNT, ROW_COUNT + 30).toArray())));
+        writer.commitChanges(Changes.createSealTail(TABLE_ID));
+        for (Segment chunk : getTable(writer).getTail()) {
+            writer.commitChanges(Changes.rewriteSegments(writer.head, TABLE_ID, List.of(chunk)));
+        }
+
+        assertThat(getTable(writer).getTail()).isEmpty();
+        assertThat(getPrimaryIndex().countEntries()).isEqualTo(entryCount + 18);
+        assertSearchesAreRight(true);
+    }
+
+    @Test
+    void searchesForSparseKeysInParallelWithoutWholeIndexes() {
+        format.raiseVersion(ClusterFormat.LATEST_VERSION);
+        kind = KeyKind.WITH_GAPS;
+        writer = new TestDatabase(store, createOptions(), format);
+        writer.createTable(TestDatabase.defineTable(TABLE_ID, "t", List.of(kind.type)));
+        int rowCount = 1_000_000;
+        for (long start = 0; start < rowCount; start += rowCount / 10) {
+            writer.commitWorkspace(TestDatabase.insertRows(
+                    writer.beginTransaction(),
+                    createRows(LongStream.range(start, start + rowCount / 10).toArray())));
+        }
+        long[] numbers = random.longs(9000, 0, rowCount + 1000).toArray();
+        try (TestDatabase reader = startReader()) {
+            assertThat(BulkKeyLookup.findKeys(reader.head, TABLE_ID, new BatchList(List.of(createKeys(numbers)))))
+                    .isEqualTo(Arrays.stream(numbers)
+                            .map(number -> number < rowCount ? RowIdSpace.BULK.firstId + number : TableSnapshot.ABSENT)
+                            .toArray());
+            assertThat(reader.storage.getBlockCache().findObject(listFiles(reader).getFirst().getObjectKey()))
+                    .isNull();
+        }
+    }
+
+    private StoredIndex getPrimaryIndex() {
+        return Objects.requireNonNull(PrimaryKeyRuns.findSearchedIndex(getTable(writer)));
     }
 
     @Test

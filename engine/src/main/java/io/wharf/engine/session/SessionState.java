@@ -1,5 +1,8 @@
 package io.wharf.engine.session;
 
+import java.time.Duration;
+import io.wharf.table.partial.LargeColumns;
+import io.wharf.commit.Database;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
 import io.wharf.catalog.DatabaseSetting;
@@ -238,6 +241,7 @@ final class SessionState implements TransactionManager.Listener {
         checkTemporarySchema(catalog);
         // A shared plan keeps the environment, which therefore must not reference this session.
         CommitService commits = services.commitService();
+        Database sharedDatabase = database.getDatabase();
         return filter.bindWithPath(
                 getSearchPath(values),
                 catalog,
@@ -248,7 +252,8 @@ final class SessionState implements TransactionManager.Listener {
                         values.getTimeZone(),
                         values.getTimeZone(),
                         StatementRoles.create(filter.getAccess().getPrincipal(), values),
-                        commits.getEnvironment().tableStorage().getMinInheritedColumnCount())));
+                        commits.getEnvironment().tableStorage().getMinInheritedColumnCount(),
+                        tableId -> LargeColumns.findIds(sharedDatabase.peekState(0, Duration.ZERO), tableId))));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

@@ -1,5 +1,6 @@
 package io.wharf.engine.statement;
 
+import java.util.Set;
 import com.google.common.base.Suppliers;
 import io.wharf.data.SqlType;
 import io.wharf.sql.binder.BindEnvironment;
@@ -19,6 +20,7 @@ public final class BoundPlan {
     private final List<SqlType> declaredTypes;
     private final BoundStatement bound;
     private final CommandQueries queries;
+    private final Set<Integer> largeColumnIds;
     private final Supplier<Long> sizeBytes = Suppliers.memoize(this::computeSizeBytes);
 
     BoundPlan(BindEnvironment environment, List<SqlType> declaredTypes, BoundStatement bound, CommandQueries queries) {
@@ -26,6 +28,13 @@ public final class BoundPlan {
         this.declaredTypes = declaredTypes;
         this.bound = bound;
         this.queries = queries;
+        largeColumnIds = findLargeColumnIds(environment);
+    }
+
+    private Set<Integer> findLargeColumnIds(BindEnvironment current) {
+        return bound.command() instanceof Write write
+                ? current.largeColumnIds().apply(write.table().id())
+                : Set.of();
     }
 
     /** Returns whether binding in {@code other}, of the same database, would yield this plan again. */
@@ -35,6 +44,7 @@ public final class BoundPlan {
                 && environment.searchPath().equals(other.searchPath())
                 && environment.timeZone().equals(other.timeZone())
                 && environment.minInheritedColumnCount() == other.minInheritedColumnCount()
+                && largeColumnIds.equals(findLargeColumnIds(other))
                 && environment.literalTimeZone().equals(other.literalTimeZone())
                 && bound.uses().isValidFor(other.roles())
                 && hasCurrentOtherCatalogs(history);

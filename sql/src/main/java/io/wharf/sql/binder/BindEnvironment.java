@@ -1,5 +1,7 @@
 package io.wharf.sql.binder;
 
+import java.util.function.LongFunction;
+import java.util.Set;
 import io.wharf.data.SchemaCatalog;
 import java.time.ZoneId;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.List;
  * @param timeZone the session's zone, which casts use
  * @param literalTimeZone the zone of literals that name none: the session's zone when the statement was prepared
  * @param minInheritedColumnCount how many columns an update must leave unchanged in order to write partial rows
+ * @param largeColumnIds returns, for a table id, the columns whose values are now so large that an update should not copy them
  */
 public record BindEnvironment(
         SchemaCatalog catalog,
@@ -19,19 +22,20 @@ public record BindEnvironment(
         ZoneId timeZone,
         ZoneId literalTimeZone,
         PolicyRoles roles,
-        int minInheritedColumnCount) {
+        int minInheritedColumnCount,
+        LongFunction<Set<Integer>> largeColumnIds) {
     /** Creates an environment without row security, whose plans must not run for a user. */
     public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {
-        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE);
+        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE, _ -> Set.of());
     }
 
     /** Returns the environment for the relations of another database, to which the session's search path does not apply. */
     BindEnvironment withDatabase(String name, SchemaCatalog otherCatalog) {
         return new BindEnvironment(
-                otherCatalog, name, List.of(), timeZone, literalTimeZone, roles, minInheritedColumnCount);
+                otherCatalog, name, List.of(), timeZone, literalTimeZone, roles, minInheritedColumnCount, largeColumnIds);
     }
 
     public BindEnvironment withLiteralTimeZone(ZoneId zone) {
-        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount);
+        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount, largeColumnIds);
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.sql.binder;
 
+import java.util.Set;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
@@ -71,14 +72,18 @@ final class InheritedValues {
     }
 
     /**
-     * Returns the value of each column that {@code table}'s new rows inherit, by its index, or no value if they are too few.
+     * Returns the value of each column that {@code table}'s new rows inherit, by its index, or no value if they are few and small.
      *
      * @param storedValues for a column index, the new value with NULL in place of the old one, if there is such an expression
      */
     static Map<Integer, Expression> selectColumns(
-            TableDefinition table, int minColumnCount, IntFunction<Optional<Expression>> storedValues) {
+            TableDefinition table, BindEnvironment environment, IntFunction<Optional<Expression>> storedValues) {
+        int minColumnCount = environment.minInheritedColumnCount();
+        Set<Integer> largeIds = minColumnCount == Integer.MAX_VALUE
+                ? Set.of()
+                : environment.largeColumnIds().apply(table.id());
         // A generated key can change although no statement assigns it.
-        if (table.columns().size() < minColumnCount
+        if ((table.columns().size() < minColumnCount && largeIds.isEmpty())
                 || table.primaryKey().stream()
                         .anyMatch(index -> table.columns().get(index).generation() != null)) {
             return Map.of();
@@ -92,7 +97,9 @@ final class InheritedValues {
                         .filter(InheritedValues::isRepeatable)
                         .ifPresent(value -> valuesByIndex.put(index, value)));
         long stepCount = Math.max(1, (table.columns().size() - valuesByIndex.size()) / STORED_COLUMNS_PER_STEP);
-        return valuesByIndex.size() >= minColumnCount * stepCount ? valuesByIndex : Map.of();
+        boolean inheritsLargeValue = valuesByIndex.keySet().stream()
+                .anyMatch(index -> largeIds.contains(table.columns().get(index).id()));
+        return inheritsLargeValue || valuesByIndex.size() >= minColumnCount * stepCount ? valuesByIndex : Map.of();
     }
 
     /** CHECK constraints and RETURNING evaluate the value again, with the old one. */

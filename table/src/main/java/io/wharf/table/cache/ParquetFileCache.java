@@ -216,7 +216,7 @@ public final class ParquetFileCache implements DataFileCache {
         }
         int[] slotIndexes = RowSlotDecoder.listSlotIndexes(file.getDescriptor().getRowSlots(), positions);
         return slotRows.areSlotsCheaper(
-                        file, columnCount, slotIndexes.length, estimateMissingBytes(file, storedColumns))
+                        file, columnCount, slotIndexes, estimateMissingBytes(file, storedColumns))
                 ? slotIndexes
                 : null;
     }

@@ -1,5 +1,6 @@
 package io.wharf.table.cache;
 
+import io.wharf.table.proto.SlotArray;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -27,18 +28,22 @@ record SlotRowReader(BlockCache cache, PagedRowReader pagedRows) {
     private static final int METADATA_BYTES = 64 << 10;
 
     /**
-     * Returns whether the slots are cheaper than the pages for {@code columnCount} columns of the rows in {@code slotCount} slots.
+     * Returns whether the slots at the ascending {@code slotIndexes} are cheaper than the pages of {@code columnCount} columns of their rows.
      *
-     * @param missingBytes the uncached part of the requested columns
+     * @param missingBytes the uncached part of those columns
      */
-    boolean areSlotsCheaper(StoredFile file, int columnCount, int slotCount, long missingBytes) {
-        long slotBytes = (long) slotCount
-                * (file.getDescriptor().getRowSlots().getSlots().getSlotBytes() + RANGE_COST_BYTES);
-        long pageBytes = (long) columnCount
-                * Math.min(slotCount, Math.ceilDiv(file.getRowCount(), ParquetWriter.SHORT_PAGE_ROW_COUNT))
-                * ObjectTrailer.BLOCK_BYTES;
+    boolean areSlotsCheaper(StoredFile file, int columnCount, int[] slotIndexes, long missingBytes) {
+        if (slotIndexes.length == 0 || missingBytes == 0) {
+            return false;
+        }
+        SlotArray slots = file.getDescriptor().getRowSlots().getSlots();
+        long slotBytes = (long) slotIndexes.length * (slots.getSlotBytes() + RANGE_COST_BYTES);
+        // Each row needs at most about a block of each column, and all rows at most what lies between the first and the last.
+        long blockBytes = (long) columnCount * ObjectTrailer.BLOCK_BYTES;
+        long spannedBytes = missingBytes * (slotIndexes[slotIndexes.length - 1] - slotIndexes[0]) / slots.getSlotCount();
+        long pageBytes = Math.min(blockBytes * slotIndexes.length, blockBytes + spannedBytes);
         boolean hasMetadata = cache.findMetadata(file.getDescriptor().getObject(), PageIndex.class) != null;
-        return missingBytes > 0 && slotBytes < Math.min(pageBytes, missingBytes) + (hasMetadata ? 0 : METADATA_BYTES);
+        return slotBytes < Math.min(pageBytes, missingBytes) + (hasMetadata ? 0 : METADATA_BYTES);
     }
 
     /** {@code slotIndexes} is the result of {@link RowSlotDecoder#listSlotIndexes}. */
