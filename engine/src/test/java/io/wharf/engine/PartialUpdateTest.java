@@ -71,7 +71,8 @@ class PartialUpdateTest extends EngineTestBase {
 
         remote.execute(update);
 
-        assertThat(cluster.countFetchedBytes() - fetchedBytes).isLessThan(10_000L);
+        // The small columns may load in the background. The two pages of the large one have over 100 KB.
+        assertThat(cluster.countFetchedBytes() - fetchedBytes).isLessThan(60_000L);
         assertThat(listStoredColumnNames()).containsExactly("id", "revision");
         assertThat(local.query("SELECT revision, body = %s FROM documents d(n) WHERE n = 700".formatted(body)))
                 .containsExactly("1|t");

@@ -1,6 +1,5 @@
 package io.wharf.table;
 
-import io.wharf.table.write.Changes;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import io.wharf.table.index.StoredIndex;
 import io.wharf.table.state.Checkpoint;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableState;
+import io.wharf.table.write.Changes;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -105,6 +105,8 @@ class ColdKeySearchTest {
         }
         assertSearchesAreRight(false);
         completeRuns();
+        writer.commitChanges(writer.prepareFold(TABLE_ID));
+        assertThat(getTable(writer).getTree().hasStoredSets()).isTrue();
         updateRows(300);
         updateRows(20);
         assertSearchesAreRight(true);
@@ -200,7 +202,9 @@ class ColdKeySearchTest {
                     .isEqualTo(Arrays.stream(numbers)
                             .map(number -> number < rowCount ? RowIdSpace.BULK.firstId + number : TableSnapshot.ABSENT)
                             .toArray());
-            assertThat(reader.storage.getBlockCache().findObject(listFiles(reader).getFirst().getObjectKey()))
+            assertThat(reader.storage
+                            .getBlockCache()
+                            .findObject(listFiles(reader).getFirst().getObjectKey()))
                     .isNull();
         }
     }

@@ -1,13 +1,11 @@
 package io.wharf.engine.session;
 
-import java.time.Duration;
-import io.wharf.table.partial.LargeColumns;
-import io.wharf.commit.Database;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
 import io.wharf.catalog.DatabaseSetting;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.commit.CommitService;
+import io.wharf.commit.Database;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -32,6 +30,8 @@ import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.command.Command.TransactionMode;
 import io.wharf.sql.system.SystemCatalog;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.partial.LargeColumns;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

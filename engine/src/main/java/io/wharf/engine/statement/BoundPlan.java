@@ -1,6 +1,5 @@
 package io.wharf.engine.statement;
 
-import java.util.Set;
 import com.google.common.base.Suppliers;
 import io.wharf.data.SqlType;
 import io.wharf.sql.binder.BindEnvironment;
@@ -11,6 +10,7 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.PlanSizes;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 

@@ -1,10 +1,10 @@
 package io.wharf.sql.binder;
 
-import java.util.function.LongFunction;
-import java.util.Set;
 import io.wharf.data.SchemaCatalog;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
 
 /**
  * Everything besides its text and parameter types that the meaning of a statement depends on.
@@ -26,16 +26,32 @@ public record BindEnvironment(
         LongFunction<Set<Integer>> largeColumnIds) {
     /** Creates an environment without row security, whose plans must not run for a user. */
     public BindEnvironment(SchemaCatalog catalog, String databaseName, List<String> searchPath, ZoneId timeZone) {
-        this(catalog, databaseName, searchPath, timeZone, timeZone, PolicyRoles.EXEMPT, Integer.MAX_VALUE, _ -> Set.of());
+        this(
+                catalog,
+                databaseName,
+                searchPath,
+                timeZone,
+                timeZone,
+                PolicyRoles.EXEMPT,
+                Integer.MAX_VALUE,
+                _ -> Set.of());
     }
 
     /** Returns the environment for the relations of another database, to which the session's search path does not apply. */
     BindEnvironment withDatabase(String name, SchemaCatalog otherCatalog) {
         return new BindEnvironment(
-                otherCatalog, name, List.of(), timeZone, literalTimeZone, roles, minInheritedColumnCount, largeColumnIds);
+                otherCatalog,
+                name,
+                List.of(),
+                timeZone,
+                literalTimeZone,
+                roles,
+                minInheritedColumnCount,
+                largeColumnIds);
     }
 
     public BindEnvironment withLiteralTimeZone(ZoneId zone) {
-        return new BindEnvironment(catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount, largeColumnIds);
+        return new BindEnvironment(
+                catalog, databaseName, searchPath, timeZone, zone, roles, minInheritedColumnCount, largeColumnIds);
     }
 }

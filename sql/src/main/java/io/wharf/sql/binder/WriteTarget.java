@@ -358,8 +358,7 @@ final class WriteTarget {
 
     /** Lets {@link #projectChange} write partial rows, if that pays. The changes must keep their primary keys. See {@link InheritedValues#selectColumns}. */
     void inheritColumns(IntFunction<Optional<Expression>> storedValues) {
-        inheritedValues =
-                InheritedValues.selectColumns(table, context.getEnvironment(), storedValues);
+        inheritedValues = InheritedValues.selectColumns(table, context.getEnvironment(), storedValues);
     }
 
     /** Notes that the statement replaces each row that it deletes, {@code oldRow}, by one of {@code newRows}. */

@@ -215,8 +215,7 @@ public final class ParquetFileCache implements DataFileCache {
             return null;
         }
         int[] slotIndexes = RowSlotDecoder.listSlotIndexes(file.getDescriptor().getRowSlots(), positions);
-        return slotRows.areSlotsCheaper(
-                        file, columnCount, slotIndexes, estimateMissingBytes(file, storedColumns))
+        return slotRows.areSlotsCheaper(file, columnCount, slotIndexes, estimateMissingBytes(file, storedColumns))
                 ? slotIndexes
                 : null;
     }

@@ -1,12 +1,11 @@
 package io.wharf.table.cache;
 
-import io.wharf.table.proto.SlotArray;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.parquet.PageIndex;
-import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.proto.RowSlots;
+import io.wharf.table.proto.SlotArray;
 import io.wharf.table.slot.RowSlotDecoder;
 import io.wharf.table.slot.SlotBatch;
 import io.wharf.table.state.StoredFile;
@@ -38,9 +37,11 @@ record SlotRowReader(BlockCache cache, PagedRowReader pagedRows) {
         }
         SlotArray slots = file.getDescriptor().getRowSlots().getSlots();
         long slotBytes = (long) slotIndexes.length * (slots.getSlotBytes() + RANGE_COST_BYTES);
-        // Each row needs at most about a block of each column, and all rows at most what lies between the first and the last.
+        // Each row needs at most about a block of each column, and all rows at most what lies between the first and the
+        // last.
         long blockBytes = (long) columnCount * ObjectTrailer.BLOCK_BYTES;
-        long spannedBytes = missingBytes * (slotIndexes[slotIndexes.length - 1] - slotIndexes[0]) / slots.getSlotCount();
+        long spannedBytes =
+                missingBytes * (slotIndexes[slotIndexes.length - 1] - slotIndexes[0]) / slots.getSlotCount();
         long pageBytes = Math.min(blockBytes * slotIndexes.length, blockBytes + spannedBytes);
         boolean hasMetadata = cache.findMetadata(file.getDescriptor().getObject(), PageIndex.class) != null;
         return slotBytes < Math.min(pageBytes, missingBytes) + (hasMetadata ? 0 : METADATA_BYTES);

@@ -9,6 +9,7 @@ import io.wharf.table.run.KeyFields;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.run.PartFilter;
 import io.wharf.table.state.SegmentTree;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -23,6 +24,9 @@ public final class KeyProbes {
     interface MatchConsumer {
         void acceptMatch(int probeIndex, long address);
     }
+
+    /** The pages of id sets and masks for this many rows stay cached until they are used. */
+    private static final int MAX_PREFETCHED_ID_COUNT = 1024;
 
     private final IndexLayout layout;
     private final List<byte[]> keys = new ArrayList<>();
@@ -90,12 +94,23 @@ public final class KeyProbes {
         List<KeySpan> spans = Arrays.stream(order)
                 .mapToObj(index -> KeySpan.createForStoredPrefix(keys.get(index)))
                 .toList();
+        LongArrayList rowIds = new LongArrayList();
+        IntArrayList probeIndexes = new IntArrayList();
         RunSearch search = new RunSearch(storage, spans, Long.MAX_VALUE, (spanIndex, entry) -> {
-            long address = tree.findLiveAddress(entry.getRowId());
-            if (address != TableSnapshot.ABSENT) {
-                consumer.acceptMatch(order[spanIndex], address);
-            }
+            rowIds.add(entry.getRowId());
+            probeIndexes.add(order[spanIndex]);
         });
         var _ = search.searchRuns(runs, spanIndex -> getHash(order[spanIndex]));
+        for (int start = 0; start < rowIds.size(); start += MAX_PREFETCHED_ID_COUNT) {
+            long[] ids = rowIds.subList(start, Math.min(rowIds.size(), start + MAX_PREFETCHED_ID_COUNT))
+                    .toLongArray();
+            tree.prefetchIds(ids, ids.length);
+            for (int index = 0; index < ids.length; index++) {
+                long address = tree.findLiveAddress(ids[index]);
+                if (address != TableSnapshot.ABSENT) {
+                    consumer.acceptMatch(probeIndexes.getInt(start + index), address);
+                }
+            }
+        }
     }
 }

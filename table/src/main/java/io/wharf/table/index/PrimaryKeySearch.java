@@ -23,7 +23,8 @@ public final class PrimaryKeySearch {
     public static long[] findKeys(TableState table, RowBatch keys) {
         StoredIndex index = PrimaryKeyRuns.findSearchedIndex(table);
         KeyLookup lookup = new KeyLookup(KeyBatch.encodeKeys(keys));
-        SegmentKeySearch search = new SegmentKeySearch(lookup, storage -> !PrimaryKeyRuns.exceedsCache(storage, table));
+        SegmentKeySearch search =
+                new SegmentKeySearch(table.getTree(), lookup, storage -> !PrimaryKeyRuns.exceedsCache(storage, table));
         if (index == null) {
             for (RowIdSpace space : SEARCH_ORDER) {
                 table.getTree().searchKeys(search, space.firstId, space.endId);

@@ -9,8 +9,11 @@ import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.slot.SlotBatch;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.SegmentRows;
+import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +37,7 @@ public final class SegmentKeySearch {
 
     private record UnfilteredSearch(TableSegment segment, int firstRank, int endRank) {}
 
+    private final SegmentTree tree;
     private final KeyLookup lookup;
     private final Predicate<TableStorage> mapsIndexes;
     private final List<UnfilteredSearch> unfilteredSearches = new ArrayList<>();
@@ -45,7 +49,8 @@ public final class SegmentKeySearch {
     private @Nullable TableStorage storage;
 
     /** {@code mapsIndexes} tells whether the table is so small that files with key slots should get mapped key indexes. */
-    public SegmentKeySearch(KeyLookup lookup, Predicate<TableStorage> mapsIndexes) {
+    public SegmentKeySearch(SegmentTree tree, KeyLookup lookup, Predicate<TableStorage> mapsIndexes) {
+        this.tree = tree;
         this.lookup = lookup;
         this.mapsIndexes = mapsIndexes;
     }
@@ -87,14 +92,7 @@ public final class SegmentKeySearch {
 
     /** Throws 53000 if it needs uncached key indexes, and the node cannot keep up with such reads. */
     public void finishSearch() {
-        for (DeferredFile deferred : consecutiveFiles) {
-            lookup.findConsecutiveKeys(
-                    deferred.firstRank,
-                    deferred.endRank,
-                    deferred.file.getKeyRange().lowerHigh(),
-                    deferred.segment.getMask()::isDeleted,
-                    deferred.segment.getFirstRowId());
-        }
+        searchConsecutiveFiles();
         TableStorage fileStorage = storage;
         if (fileStorage != null
                 && Stream.concat(slottedFiles.stream(), deferredFiles.stream()).anyMatch(this::hasPendingKey)) {
@@ -110,6 +108,32 @@ public final class SegmentKeySearch {
                     && storage != null
                     && search.segment.getFilterMembership().addMisses(missCount, search.segment.getRowCount())) {
                 storage.addToKeyFilter(search.segment);
+            }
+        }
+    }
+
+    private void searchConsecutiveFiles() {
+        IntArrayList ranks = new IntArrayList();
+        LongArrayList addresses = new LongArrayList();
+        List<TableSegment> segments = new ArrayList<>();
+        for (DeferredFile deferred : consecutiveFiles) {
+            long keyOffset = deferred.segment.getFirstRowId()
+                    - deferred.file.getKeyRange().lowerHigh();
+            for (int rank = deferred.firstRank; rank < deferred.endRank; rank++) {
+                if (lookup.isPending(rank)) {
+                    ranks.add(rank);
+                    addresses.add(lookup.getCode(rank) + keyOffset);
+                    segments.add(deferred.segment);
+                }
+            }
+        }
+        tree.prefetchAddresses(addresses.elements(), addresses.size());
+        for (int index = 0; index < ranks.size(); index++) {
+            TableSegment segment = segments.get(index);
+            long address = addresses.getLong(index);
+            if (lookup.isPending(ranks.getInt(index))
+                    && !segment.getMask().isDeleted((int) (address - segment.getFirstRowId()))) {
+                lookup.setAddress(ranks.getInt(index), address);
             }
         }
     }
@@ -136,7 +160,13 @@ public final class SegmentKeySearch {
                     }
                 }
             }
-            searches.forEach(KeySlotSearch::findCandidates);
+            LongArrayList candidates = new LongArrayList();
+            for (int index = 0; index < round.size(); index++) {
+                for (int position : searches.get(index).findCandidates()) {
+                    candidates.add(round.get(index).segment.getFirstRowId() + position);
+                }
+            }
+            tree.prefetchAddresses(candidates.elements(), candidates.size());
             finishReads(
                     round,
                     IntStream.range(0, round.size())

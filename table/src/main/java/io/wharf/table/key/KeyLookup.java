@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -198,18 +197,8 @@ public final class KeyLookup {
         };
     }
 
-    /**
-     * Gives each pending key in {@code [fromRank, toRank)} the address of its row, if that is live, in a file in which each key is {@code
-     * firstKey} plus its position. The file has all of those keys.
-     */
-    public void findConsecutiveKeys(
-            int fromRank, int toRank, long firstKey, IntPredicate isDeleted, long firstAddress) {
-        for (int rank = fromRank; rank < toRank; rank++) {
-            int position = (int) (prefixHighs[rank] - firstKey);
-            if (isPending(rank) && !isDeleted.test(position)) {
-                setAddress(rank, firstAddress + position);
-            }
-        }
+    public long getCode(int rank) {
+        return keys.getCodes()[keyIndexes[rank]];
     }
 
     KeyBatch getKeys() {
@@ -220,7 +209,7 @@ public final class KeyLookup {
         return keyIndexes[rank];
     }
 
-    boolean isPending(int rank) {
+    public boolean isPending(int rank) {
         return getPendingBits(rank / Long.SIZE, rank, rank + 1) != 0;
     }
 
@@ -250,7 +239,8 @@ public final class KeyLookup {
         return matches;
     }
 
-    void setAddress(int rank, long address) {
+    /** Records that the key of {@code rank} has been found. */
+    public void setAddress(int rank, long address) {
         addresses[keyIndexes[rank]] = address;
         unfoundBits[rank / Long.SIZE] &= ~(1L << rank);
     }

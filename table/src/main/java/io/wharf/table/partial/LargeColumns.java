@@ -27,7 +27,9 @@ public final class LargeColumns {
         for (RowIdSpace space : RowIdSpace.COMMITTED) {
             addIds(table.getTree().findFirstEndingAfter(space.firstId), ids);
             TableSegment last = table.getTree().findFloor(space.endId - 1);
-            for (int step = 0; step < MAX_SKIPPED_CHUNK_COUNT && last != null && !(last.getRows() instanceof StoredFile); step++) {
+            for (int step = 0;
+                    step < MAX_SKIPPED_CHUNK_COUNT && last != null && !(last.getRows() instanceof StoredFile);
+                    step++) {
                 last = table.getTree().findFloor(last.getFirstRowId() - 1);
             }
             addIds(last, ids);
@@ -36,8 +38,11 @@ public final class LargeColumns {
     }
 
     private static void addIds(@Nullable TableSegment segment, Set<Integer> ids) {
-        if (segment != null && segment.getRows() instanceof StoredFile file && file.getDescriptor().getLargeValueBytesCount() > 0) {
-            for (Map.Entry<Integer, Integer> column : file.getDescriptor().getLargeValueBytesMap().entrySet()) {
+        if (segment != null
+                && segment.getRows() instanceof StoredFile file
+                && file.getDescriptor().getLargeValueBytesCount() > 0) {
+            for (Map.Entry<Integer, Integer> column :
+                    file.getDescriptor().getLargeValueBytesMap().entrySet()) {
                 if (column.getValue() >= MIN_MEAN_BYTES) {
                     ids.add(column.getKey());
                 }

@@ -316,7 +316,7 @@ public final class SegmentTree {
 
     /** Searches, newest first, the segments whose first row id is in {@code [fromRowId, toRowId)}. */
     public void findKeys(KeyLookup lookup, long fromRowId, long toRowId) {
-        SegmentKeySearch search = new SegmentKeySearch(lookup, _ -> true);
+        SegmentKeySearch search = new SegmentKeySearch(this, lookup, _ -> true);
         searchKeys(search, fromRowId, toRowId);
         search.finishSearch();
     }
