@@ -153,5 +153,6 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 
 - [The main job on a billion rows, before projections](full-size-before-projections.md)
 - [The reference load, and checking its answers on billions of rows](reference-load.md)
+- [Index merges and compactions on all cores](parallel-maintenance.md)
 - [Reading small pages of many objects](page-reads.md)
 - [The main job on a billion rows, with projections and row slots](full-size-with-projections.md)

@@ -39,7 +39,10 @@ public record Topology(
 
     public static final int WATCHER_COUNT = 3;
 
-    private static final List<String> MAINTENANCE_GROUPS = List.of("maintenance", "etl", "dev");
+    /** The group that is meant for maintenance alone. */
+    public static final String MAINTENANCE_GROUP = "maintenance";
+
+    private static final List<String> MAINTENANCE_GROUPS = List.of(MAINTENANCE_GROUP, "etl", "dev");
 
     /** The first group name in this order that has a node flushes, compacts and collects. */
     public static final Comparator<String> MAINTENANCE_GROUP_ORDER = Comparator.<String>comparingInt(name ->

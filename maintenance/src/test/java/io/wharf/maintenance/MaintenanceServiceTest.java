@@ -14,6 +14,7 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.IndexDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -27,6 +28,7 @@ import io.wharf.store.StoreFullException;
 import io.wharf.table.DataFile;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
+import io.wharf.table.index.IndexSize;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.io.IOException;
@@ -50,6 +52,8 @@ class MaintenanceServiceTest {
     private static final long TABLE_ID = 7;
     private static final int BATCH_ROW_COUNT = 4000;
     private static final ColumnDefinition KEY = new ColumnDefinition(1, "id", SqlType.BIGINT, true);
+    private static final TableDefinition TABLE =
+            new TableDefinition(TABLE_ID, "public", "events", List.of(KEY), List.of(0), 2);
 
     @TempDir
     Path directory;
@@ -100,6 +104,33 @@ class MaintenanceServiceTest {
         assertThat(Arrays.copyOfRange(addresses, deletedCount, rowCount))
                 .doesNotContain(TableSnapshot.ABSENT)
                 .isSorted();
+    }
+
+    @Test
+    void mergesTheRunsOfAnIndexAndPurgesOneWithManyDeletedRows() throws IOException {
+        Database database = startNodesAndCreateTable(TABLE.withIndexes(List.of(IndexDefinition.createForColumns(
+                "by_id", IndexDefinition.Kind.PLAIN, List.of(KEY.id()), List.of(), false))));
+        int runRowCount = 50_000;
+        for (int run = 0; run < 3; run++) {
+            RowBatch rows = createKeys((long) run * runRowCount, runRowCount);
+            writeTable(database, (_, writer) -> writer.appendRows(rows));
+        }
+        await().until(() -> measureIndex(database).runCount() == 1);
+        assertThat(measureIndex(database).entryCount()).isEqualTo(3 * runRowCount);
+
+        writeTable(database, (_, writer) -> writer.appendRows(createKeys(3 * runRowCount, 120_000)));
+        int deletedCount = 60_000;
+        writeTable(
+                database,
+                (snapshot, writer) ->
+                        writer.deleteRows(snapshot.findKeys(createKeys(3 * runRowCount, deletedCount)), deletedCount));
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> measureIndex(database).entryCount() == 3 * runRowCount + 120_000 - deletedCount);
+    }
+
+    private static IndexSize measureIndex(Database database) {
+        return IndexSize.measureIndexes(readTable(database)).getLast();
     }
 
     @Test
@@ -161,11 +192,14 @@ class MaintenanceServiceTest {
     }
 
     private Database startNodesAndCreateTable() throws IOException {
+        return startNodesAndCreateTable(TABLE);
+    }
+
+    private Database startNodesAndCreateTable(TableDefinition table) throws IOException {
         CommitService ingest = startNode("ingest");
         startNode("maintenance");
         ingest.createDatabase("wharf");
         Database database = ingest.openDatabase("wharf");
-        TableDefinition table = new TableDefinition(TABLE_ID, "public", "events", List.of(KEY), List.of(0), 2);
         try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
             database.commitTransaction(
                     Workspace.begin(snapshot.getState())

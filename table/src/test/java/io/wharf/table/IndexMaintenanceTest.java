@@ -15,6 +15,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.index.IndexMerges;
 import io.wharf.table.index.IndexReader;
 import io.wharf.table.index.IndexSize;
 import io.wharf.table.proto.TransactionChanges;
@@ -27,6 +28,7 @@ import io.wharf.table.write.Changes;
 import io.wharf.table.write.Workspace;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexMaintenanceTest {
@@ -135,6 +138,121 @@ class IndexMaintenanceTest {
         }
         assertThat(hasResumedMerge).isTrue();
         assertThat(hasChunkedRun).isTrue();
+    }
+
+    /** Each round prepares steps of disjoint merges on one version, on random numbers of threads, and commits them in any order. */
+    @ParameterizedTest
+    @CsvSource({"1, 60", "2, 1000000", "3, 0"})
+    void mergesDisjointRunsAndRangesOfKeysConcurrently(long seed, long valueCount) {
+        Random random = new Random(seed);
+        database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)));
+        for (int commit = 0; commit < 320; commit++) {
+            database.commitWorkspace(TestDatabase.insertRows(
+                    database.beginTransaction(),
+                    RowBatch.of(
+                            PLAIN_TABLE.getColumnTypes(),
+                            LongStream.range(nextKey, nextKey + 12)
+                                    .mapToObj(key -> List.of(key, valueCount == 0 ? key : random.nextLong(valueCount)))
+                                    .toList())));
+            nextKey += 12;
+        }
+        int maxMergeCount = 0;
+        int maxThreadCount = 0;
+        for (List<IndexMerges.Merge> due = chooseMerges(); !due.isEmpty(); due = chooseMerges()) {
+            assertThat(due.stream().flatMap(merge -> merge.runIds().stream())).doesNotHaveDuplicates();
+            assertThat(findMerges().chooseMerges(due, Set.of())).isEmpty();
+            maxMergeCount = Math.max(maxMergeCount, due.size());
+            List<TransactionChanges> steps = new ArrayList<>();
+            for (IndexMerges.Merge merge : due) {
+                IndexMerges.Step step = findMerges().findStep(merge).orElseThrow();
+                int threadCount = Math.min(step.maxThreadCount(), 1 + random.nextInt(5));
+                maxThreadCount = Math.max(maxThreadCount, threadCount);
+                steps.add(step.writer().apply(threadCount));
+            }
+            database.commitWorkspace(TestDatabase.deleteKeys(
+                    database.beginTransaction(), random.longs(10, 0, nextKey).distinct()));
+            Collections.shuffle(steps, random);
+            for (TransactionChanges step : steps) {
+                assertThat(database.head.checkChanges(step)).isInstanceOf(ChangeCheck.Valid.class);
+                database.commitChanges(step);
+                assertIndexHasCoveredRows();
+            }
+        }
+        assertThat(maxMergeCount).isGreaterThan(2);
+        assertThat(maxThreadCount).isGreaterThan(2);
+        assertThat(measureIndex().runCount()).isLessThan(3);
+        assertThat(measureIndex().entryCount()).isLessThanOrEqualTo(nextKey);
+        ColumnVector values = readInOrder(Integer.MAX_VALUE, Integer.MAX_VALUE);
+        assertThat(IntStream.range(0, values.size()).mapToLong(index -> (Long) values.getValue(index)))
+                .hasSize(database.scanTable(database.head).size())
+                .isSorted();
+    }
+
+    @Test
+    void purgesOnlyTheRunInWhichDeletedRowsCluster() {
+        database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)));
+        database.commitWorkspace(stageRows(0, 1000, 0));
+        finishMerges(Set.of());
+        database.commitWorkspace(stageRows(1000, 100, 1000));
+        finishMerges(Set.of());
+        assertThat(findMerges().sampleStaleRuns()).isEmpty();
+        database.commitWorkspace(TestDatabase.deleteKeys(database.beginTransaction(), LongStream.range(1040, 1100)));
+        assertThat(chooseMerges()).isEmpty();
+
+        Set<Long> staleRunIds = findMerges().sampleStaleRuns();
+
+        assertThat(findMerges().chooseMerges(List.of(), staleRunIds))
+                .singleElement()
+                .matches(merge -> merge.entryCount() == 100);
+        finishMerges(staleRunIds);
+        assertThat(measureIndex().entryCount()).isEqualTo(1040);
+        assertIndexHasCoveredRows();
+    }
+
+    @Test
+    void continuesAnOrderedScanPastMoreDeletedRowsThanItsLimit() {
+        database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)));
+        database.commitWorkspace(stageRows(0, 1000, 0));
+        database.commitWorkspace(TestDatabase.deleteKeys(database.beginTransaction(), LongStream.range(0, 100)));
+
+        ColumnVector values = readInOrder(2, 10);
+
+        assertThat(List.of(values.size(), values.getValue(0), values.getValue(1)))
+                .isEqualTo(List.of(2, 100L, 101L));
+        assertThat(IndexReader.tryOpenIndex(database.head, TABLE_ID, LAYOUT_ID)
+                        .openOrderedScan(List.of(KeySpan.ALL), 1, false)
+                        .readRows(11, 10))
+                .isNull();
+    }
+
+    private ColumnVector readInOrder(int minRowCount, int maxRowCount) {
+        EntryBuffer rows = IndexReader.tryOpenIndex(database.head, TABLE_ID, LAYOUT_ID)
+                .openOrderedScan(List.of(KeySpan.ALL), 1, false)
+                .readRows(minRowCount, maxRowCount);
+        return rows.decodeField(0, SqlType.BIGINT, Indexes.createRange(0, rows.size()));
+    }
+
+    private IndexMerges findMerges() {
+        return new IndexMaintenance(database.head, TABLE_ID)
+                .findMerges(LAYOUT_ID)
+                .orElseThrow();
+    }
+
+    private List<IndexMerges.Merge> chooseMerges() {
+        return findMerges().chooseMerges(List.of(), Set.of());
+    }
+
+    private void finishMerges(Set<Long> staleRunIds) {
+        while (!findMerges().chooseMerges(List.of(), staleRunIds).isEmpty()) {
+            IndexMerges.Merge merge =
+                    findMerges().chooseMerges(List.of(), staleRunIds).getFirst();
+            database.commitChanges(
+                    findMerges().findStep(merge).orElseThrow().writer().apply(2));
+        }
+    }
+
+    private IndexSize measureIndex() {
+        return IndexSize.measureIndexes(database.head.getTable(TABLE_ID)).getLast();
     }
 
     @Test

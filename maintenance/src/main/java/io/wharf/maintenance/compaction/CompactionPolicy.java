@@ -1,5 +1,6 @@
 package io.wharf.maintenance.compaction;
 
+import com.google.common.collect.Lists;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.RowIdSpace;
@@ -7,10 +8,12 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.partial.BaseUsage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,9 @@ final class CompactionPolicy {
 
     /** The files from index {@code start} to {@code end - 1}. */
     record Range(int start, int end, long liveRowCount) {}
+
+    /** No merge or purge takes such a file. */
+    private static final FileSize BUSY_FILE = new FileSize(0, 0, true);
 
     private static final int MIN_MERGE_FILE_COUNT = 4;
     private static final int MAX_MERGE_FILE_COUNT = 64;
@@ -77,13 +83,37 @@ final class CompactionPolicy {
      * Returns the files of the cheapest merge or, if none is due, the file with the most deleted rows over the limit.
      *
      * @param settled a snapshot of the table for which the result was empty, or null. Only what differs from it is examined
+     * @param isBusy whether a running compaction has the file
      */
-    List<Segment> chooseCompaction(TableSnapshot table, @Nullable TableSnapshot settled) {
+    List<Segment> chooseCompaction(TableSnapshot table, @Nullable TableSnapshot settled, Predicate<Segment> isBusy) {
         // Bases become due for a purge when their partial rows are deleted or materialized.
         List<Segment> segments = settled == null || settled.hasPartialRows()
                 ? List.copyOf(table.getSegments())
                 : listCandidates(table, settled);
-        List<FileSize> sizes = segments.stream().map(this::measureSegment).toList();
+        return chooseAmong(table, segments, isBusy);
+    }
+
+    /**
+     * Returns the files with {@code firstRowIds}, which {@link #chooseCompaction} has chosen in an earlier snapshot, or none if
+     * they have changed so that their rewrite is not due.
+     */
+    List<Segment> confirmCompaction(TableSnapshot table, List<Long> firstRowIds) {
+        List<Segment> segments = table.getSegments();
+        int start = Collections.binarySearch(
+                Lists.transform(segments, segment -> segment.data().getFirstRowId()), firstRowIds.getFirst());
+        List<Segment> files = start < 0
+                ? List.of()
+                : List.copyOf(segments.subList(start, Math.min(segments.size(), start + firstRowIds.size())));
+        boolean isDue = Lists.transform(files, file -> file.data().getFirstRowId())
+                        .equals(firstRowIds)
+                && (files.size() > 1 || !chooseAmong(table, files, _ -> false).isEmpty());
+        return isDue ? files : List.of();
+    }
+
+    private List<Segment> chooseAmong(TableSnapshot table, List<Segment> segments, Predicate<Segment> isBusy) {
+        List<FileSize> sizes = segments.stream()
+                .map(segment -> isBusy.test(segment) ? BUSY_FILE : measureSegment(segment))
+                .toList();
         List<Range> merges = new ArrayList<>();
         for (int start = 0, end = 1; end <= segments.size(); end++) {
             if (end == segments.size() || !canShareMerge(segments.get(start), segments.get(end))) {
@@ -93,7 +123,7 @@ final class CompactionPolicy {
         }
         return merges.stream()
                 .min(Comparator.comparingLong(Range::liveRowCount))
-                .or(() -> findPurge(sizes).flatMap(_ -> findPurge(measureForPurge(table, segments))))
+                .or(() -> findPurge(sizes).flatMap(_ -> findPurge(measureForPurge(table, segments, sizes))))
                 .map(range -> segments.subList(range.start(), range.end()))
                 .orElse(List.of());
     }
@@ -141,11 +171,12 @@ final class CompactionPolicy {
     }
 
     /** Counts the bases of partial rows as live, since a purge would not release their storage. */
-    private List<FileSize> measureForPurge(TableSnapshot table, List<Segment> segments) {
+    private List<FileSize> measureForPurge(TableSnapshot table, List<Segment> segments, List<FileSize> sizes) {
         BaseUsage usage = new BaseUsage(table);
-        return segments.stream()
-                .map(segment -> {
-                    FileSize size = measureSegment(segment);
+        return IntStream.range(0, segments.size())
+                .mapToObj(index -> {
+                    Segment segment = segments.get(index);
+                    FileSize size = sizes.get(index);
                     int keptRowCount = segment.data() instanceof DataFile file && !awaitsMaterialization(segment)
                             ? Math.min(size.rowCount(), size.liveRowCount() + usage.estimateReferenceCount(file))
                             : size.rowCount();

@@ -2,6 +2,7 @@ package io.wharf.maintenance.compaction;
 
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.TaskAttempts;
+import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.common.WharfException;
 import java.util.HashMap;
@@ -14,17 +15,18 @@ import org.slf4j.LoggerFactory;
 /** Flushes and compacts the databases for which this node is responsible. One thread calls {@link #scheduleWork}. */
 public final class Compactor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+    private static final long HEAP_BYTES_PER_WRITER = 256 << 20;
 
     private final CommitService commitService;
     /** Flushes have their own threads, because a late flush makes the owner refuse writes. */
-    private final RewritePool flushPool = new RewritePool("flush-", 2);
+    private final RewritePool flushPool;
 
-    private final RewritePool compactionPool = new RewritePool("compaction-", 1);
-    private final RewritePool indexPool = new RewritePool("index-", 2);
-    private final RewritePool materializationPool = new RewritePool("materialization-", 1);
+    private final RewritePool compactionPool;
+    private final RewritePool indexPool;
+    private final RewritePool materializationPool;
 
     /** The merges of small runs need a permit beside a build and the merges of large ones. */
-    private final RewritePool projectionPool = new RewritePool("projection-", 6);
+    private final RewritePool projectionPool;
 
     private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
 
@@ -35,6 +37,16 @@ public final class Compactor implements AutoCloseable {
         this.failures = failures;
         this.commitService = commitService;
         this.attempts = commitService.getTaskAttempts();
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        // In any other group, clients' statements keep most of the cores.
+        int maxCount = commitService.getNode().getGroupName().equals(Topology.MAINTENANCE_GROUP)
+                ? (int) Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WRITER, coreCount / 4, coreCount)
+                : coreCount / 4;
+        flushPool = new RewritePool("flush-", Math.max(2, Math.min(maxCount, coreCount / 2)));
+        compactionPool = new RewritePool("compaction-", Math.max(1, Math.min(maxCount, coreCount / 2)));
+        indexPool = new RewritePool("index-", Math.max(2, maxCount));
+        materializationPool = new RewritePool("materialization-", Math.max(1, coreCount / 4));
+        projectionPool = new RewritePool("projection-", Math.max(6, maxCount));
     }
 
     /** Starts the tasks that are due in {@code databases}, given their {@code latestVersions} by name. */

@@ -17,7 +17,6 @@ import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
-import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
@@ -36,12 +35,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Flushes and compacts one database. A table has any number of flushes and at most one compaction at a time; their inputs are
+ * Flushes and compacts one database. A table has any number of flushes and several compactions at a time; their inputs are
  * disjoint, so they do not conflict. One thread calls {@link #scheduleWork}.
  */
 final class DatabaseCompactor {
@@ -49,9 +50,13 @@ final class DatabaseCompactor {
         SEAL,
         FLUSH,
         COMPACT,
+        /** One of the concurrent compactions of a table. */
+        COMPACTION_SLOT,
         MATERIALIZE,
         FOLD,
         INDEX,
+        INDEX_MERGE,
+        INDEX_SAMPLE,
         REFRESH,
         PROJECTION_BUILD,
         PROJECTION_MERGE;
@@ -59,10 +64,11 @@ final class DatabaseCompactor {
         String describeTask() {
             return switch (this) {
                 case SEAL, FLUSH -> "a flush";
-                case COMPACT -> "a compaction";
+                case COMPACT, COMPACTION_SLOT -> "a compaction";
                 case MATERIALIZE -> "a materialization";
                 case FOLD -> "a fold";
                 case INDEX -> "an index build";
+                case INDEX_MERGE, INDEX_SAMPLE -> "an index merge";
                 case REFRESH -> "a projection refresh";
                 case PROJECTION_BUILD -> "a projection build";
                 case PROJECTION_MERGE -> "a projection merge";
@@ -70,7 +76,7 @@ final class DatabaseCompactor {
         }
     }
 
-    /** What a running task excludes others from: the chunk whose first row has {@code id}, the layout or the projection run with it, or else the table. */
+    /** What a running task excludes others from: the segment whose first row has {@code id}, the layout, run or slot with it, or else the table. */
     record TaskKey(TaskKind kind, long id) {}
 
     /**
@@ -82,7 +88,6 @@ final class DatabaseCompactor {
 
     private static final TaskKey SEAL_KEY = new TaskKey(TaskKind.SEAL, 0);
     private static final TaskKey FOLD_KEY = new TaskKey(TaskKind.FOLD, 0);
-    private static final TaskKey COMPACT_KEY = new TaskKey(TaskKind.COMPACT, 0);
     private static final TaskKey MATERIALIZE_KEY = new TaskKey(TaskKind.MATERIALIZE, 0);
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseCompactor.class);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(10);
@@ -114,6 +119,7 @@ final class DatabaseCompactor {
     }
 
     private static final class TableProgress extends TaskDelays {
+        final IndexScheduler indexes;
         final ProjectionScheduler projections;
         long openBytes;
         long tailChangeNanos;
@@ -121,18 +127,20 @@ final class DatabaseCompactor {
         final Map<Long, Long> sealedNanosByRowId = new HashMap<>();
 
         /** The last snapshot in which no compaction was due. */
-        volatile @Nullable TableSnapshot settled;
+        @Nullable
+        TableSnapshot settled;
 
-        TableProgress(ProjectionScheduler projections) {
+        TableProgress(IndexScheduler indexes, ProjectionScheduler projections) {
+            this.indexes = indexes;
             this.projections = projections;
         }
     }
 
-    private final class ProjectionTasks implements ProjectionScheduler.Tasks {
+    private final class TableTasks implements ProjectionScheduler.Tasks {
         private final TableDefinition table;
         private final TableProgress progress;
 
-        ProjectionTasks(TableDefinition table, TableProgress progress) {
+        TableTasks(TableDefinition table, TableProgress progress) {
             this.table = table;
             this.progress = progress;
         }
@@ -228,7 +236,9 @@ final class DatabaseCompactor {
                             table.id(),
                             Objects.requireNonNullElseGet(
                                     tables.get(table.id()),
-                                    () -> new TableProgress(new ProjectionScheduler(database, table.id(), ticker))));
+                                    () -> new TableProgress(
+                                            new IndexScheduler(table.id(), indexPool, ticker),
+                                            new ProjectionScheduler(database, table.id(), ticker))));
                 }
             }
             tables = currentTables;
@@ -284,13 +294,11 @@ final class DatabaseCompactor {
         workPending |= freeChunks.size() < tail.size();
         inspectOpenChunks(tableId, progress, freeChunks, waitingBytes);
         flushSealedChunks(tableId, progress, freeChunks, waitingBytes);
-        inspectIndexes(new IndexMaintenance(state, tableId), progress);
-        progress.blockedUntilNanos
-                .keySet()
-                .removeIf(key -> key.kind() == TaskKind.PROJECTION_MERGE && !isBlocked(key, progress));
+        progress.blockedUntilNanos.keySet().removeIf(key -> !isBlocked(key, progress));
+        workPending |= progress.indexes.inspectIndexes(state, new TableTasks(table.getDefinition(), progress));
         workPending |= progress.projections.inspectProjections(
                 state,
-                new ProjectionTasks(table.getDefinition(), progress),
+                new TableTasks(table.getDefinition(), progress),
                 pendingBytes -> isUnderPressure(waitingBytes, pendingBytes));
         if (!table.hasPartialRows()) {
             inspectFiles(table, progress);
@@ -312,52 +320,49 @@ final class DatabaseCompactor {
 
     private void inspectFiles(TableSnapshot table, TableProgress progress) {
         long tableId = table.getDefinition().id();
-        Function<TableSnapshot, List<Segment>> chooseCompaction =
-                current -> policy.chooseCompaction(current, progress.settled);
-        if (!isBlocked(COMPACT_KEY, progress) && chooseCompaction.apply(table).isEmpty()) {
+        // The files of a table with partial rows depend on each other, and on full storage each attempt wastes its
+        // uploads.
+        int slotCount = table.hasPartialRows() || progress.fullStorageDelayNanos > RETRY_DELAY.toNanos()
+                ? 1
+                : compactionPool.getWriterCount();
+        List<TaskKey> freeSlots = IntStream.range(0, compactionPool.getWriterCount())
+                .mapToObj(slot -> new TaskKey(TaskKind.COMPACTION_SLOT, slot))
+                .filter(key -> !isBlocked(key, progress))
+                .toList();
+        int runningCount = compactionPool.getWriterCount() - freeSlots.size();
+        List<Segment> inputs = runningCount >= slotCount
+                ? List.of()
+                : policy.chooseCompaction(
+                        table,
+                        progress.settled,
+                        file -> runningCount > 0 && isBlocked(createCompactionKey(file), progress));
+        if (runningCount == 0 && inputs.isEmpty()) {
             progress.settled = table;
         } else {
+            workPending = true;
             TableSnapshot settled = progress.settled;
             // The settled snapshot would keep its unflushed rows in the heap for as long as compactions run or fail.
             if (settled != null
                     && sumSizeBytes(settled.getTail()) > maxTailBytes * TAIL_PRESSURE_FRACTION / tables.size()) {
                 progress.settled = null;
             }
+        }
+        if (!inputs.isEmpty()) {
+            List<Long> firstRowIds =
+                    inputs.stream().map(file -> file.data().getFirstRowId()).toList();
             startTask(
-                    List.of(COMPACT_KEY), progress, () -> rewriteSegments(TaskKind.COMPACT, tableId, chooseCompaction));
+                    Stream.concat(
+                                    Stream.of(freeSlots.getFirst()),
+                                    inputs.stream().map(DatabaseCompactor::createCompactionKey))
+                            .toList(),
+                    progress,
+                    () -> rewriteSegments(
+                            TaskKind.COMPACT, tableId, current -> policy.confirmCompaction(current, firstRowIds)));
         }
     }
 
-    private void inspectIndexes(IndexMaintenance indexes, TableProgress progress) {
-        long tableId = indexes.tableId();
-        for (long layoutId : indexes.listLayoutIds()) {
-            TaskKey key = new TaskKey(TaskKind.INDEX, layoutId);
-            if (isBlocked(key, progress)
-                    || indexes.findNextStep(layoutId, IndexMaintenance.BuildOrder.NEWEST_FIRST)
-                            .isPresent()) {
-                startTask(List.of(key), progress, () -> {
-                    advanceIndex(tableId, layoutId);
-                    return false;
-                });
-            }
-        }
-    }
-
-    /** Commits the next step of the index's build or merge in the newest state. */
-    private void advanceIndex(long tableId, long layoutId) {
-        try (PinnedSnapshot snapshot = database.acquireSnapshot(committedVersion.get(), false)) {
-            new IndexMaintenance(snapshot.getState(), tableId)
-                    .findNextStep(layoutId, IndexMaintenance.BuildOrder.NEWEST_FIRST)
-                    .ifPresent(step -> commitChanges(indexPool.writeFiles(recordAttempts(
-                            new TaskKey(TaskKind.INDEX, layoutId),
-                            snapshot.getState().getTable(tableId).getDefinition(),
-                            step))));
-        } catch (WharfException exception) {
-            // A compaction has replaced a source, or the session that created the index has done the same step.
-            if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
-                throw exception;
-            }
-        }
+    private static TaskKey createCompactionKey(Segment file) {
+        return new TaskKey(TaskKind.COMPACT, file.data().getFirstRowId());
     }
 
     /** Waits briefly for more chunks, since each level of small files costs every reading node another decoding of the rows. */
@@ -470,9 +475,9 @@ final class DatabaseCompactor {
     private RewritePool getPool(TaskKind kind) {
         return switch (kind) {
             case SEAL, FLUSH, FOLD, REFRESH -> flushPool;
-            case COMPACT -> compactionPool;
+            case COMPACT, COMPACTION_SLOT -> compactionPool;
             case MATERIALIZE -> materializationPool;
-            case INDEX -> indexPool;
+            case INDEX, INDEX_MERGE, INDEX_SAMPLE -> indexPool;
             case PROJECTION_BUILD, PROJECTION_MERGE -> projectionPool;
         };
     }

@@ -3,21 +3,27 @@ package io.wharf.maintenance.compaction;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Threads for flushes or for compactions. Few write files at one time, while the others wait for nodes to prefetch theirs. */
 final class RewritePool implements AutoCloseable {
     private static final int THREADS_PER_WRITER = 8;
 
+    private final int writerCount;
     private final Semaphore writerPermits;
     private final ExecutorService executor;
 
-    RewritePool(String namePrefix, int minWriterCount) {
-        int writerCount = Math.max(minWriterCount, Runtime.getRuntime().availableProcessors() / 4);
+    RewritePool(String namePrefix, int writerCount) {
+        this.writerCount = writerCount;
         writerPermits = new Semaphore(writerCount, true);
         executor = Executors.newFixedThreadPool(
                 writerCount * THREADS_PER_WRITER,
                 Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    }
+
+    int getWriterCount() {
+        return writerCount;
     }
 
     void startTask(Runnable task) {
@@ -30,6 +36,22 @@ final class RewritePool implements AutoCloseable {
             return writer.get();
         } finally {
             writerPermits.release();
+        }
+    }
+
+    /**
+     * Within {@link #writeFiles}, calls {@code writer} with the number of threads that it may use: its own and the idle ones, up to
+     * {@code maxThreadCount}. One stays idle, so that a small task need not wait for a large one.
+     */
+    <T> T runWithIdleWriters(int maxThreadCount, IntFunction<T> writer) {
+        int extraCount = 0;
+        while (1 + extraCount < maxThreadCount && writerPermits.availablePermits() > 1 && writerPermits.tryAcquire()) {
+            extraCount++;
+        }
+        try {
+            return writer.apply(1 + extraCount);
+        } finally {
+            writerPermits.release(extraCount);
         }
     }
 

@@ -102,9 +102,18 @@ class CompactionPolicyTest {
             TableSnapshot settled = state.getTable(TABLE_ID);
             int compactionCount = 0;
             for (int step = 0; step < 2000; step++) {
-                List<Segment> expected = policy.chooseCompaction(state.getTable(TABLE_ID), null);
-                assertThat(policy.chooseCompaction(state.getTable(TABLE_ID), settled))
+                List<Segment> expected = policy.chooseCompaction(state.getTable(TABLE_ID), null, _ -> false);
+                assertThat(policy.chooseCompaction(state.getTable(TABLE_ID), settled, _ -> false))
                         .isEqualTo(expected);
+                if (!expected.isEmpty()) {
+                    List<Long> firstRowIds = expected.stream()
+                            .map(file -> file.data().getFirstRowId())
+                            .toList();
+                    assertThat(policy.confirmCompaction(state.getTable(TABLE_ID), firstRowIds))
+                            .isEqualTo(expected);
+                    assertThat(policy.chooseCompaction(state.getTable(TABLE_ID), settled, expected::contains))
+                            .noneMatch(expected::contains);
+                }
 
                 TransactionChanges.Builder changes =
                         TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES);

@@ -6,6 +6,7 @@ import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.IndexRecord;
@@ -54,26 +55,37 @@ public final class IndexBuild {
                 Math.min(table.getCounters().getNextId(space), next == null ? Long.MAX_VALUE : next.getFirstRowId()));
     }
 
-    /** Uploads the runs, and returns the edit that adds them. */
-    public IndexEdit.Builder writeRuns() {
-        return createEdit(writeRunGroups());
+    /** Flushes and bulk writes keep half of the workers. */
+    static int getDefaultThreadCount(TableStorage storage) {
+        return Math.max(1, storage.getOptions().workerThreadCount() / 2);
+    }
+
+    /** Uploads the runs on up to {@code threadCount} workers, and returns the edit that adds them. */
+    IndexEdit.Builder writeRuns(int threadCount) {
+        return createEdit(writeRunGroups(threadCount));
     }
 
     /** Uploads the runs, and returns them with the segments that they were built from. */
     public List<RunGroup> writeRunGroups() {
+        return writeRunGroups(getDefaultThreadCount(scope.storage()));
+    }
+
+    private List<RunGroup> writeRunGroups(int threadCount) {
         return writeRunGroups(
+                threadCount,
                 _ -> {},
                 Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new)::throwIfCancelled);
     }
 
     /** The same for a flush, which the index's expressions must not block: returns empty if they fail or time out. {@code uploadListener} receives the key of each object. */
     public Optional<IndexEdit.Builder> tryWriteRuns(Consumer<String> uploadListener) {
+        int threadCount = getDefaultThreadCount(scope.storage());
         if (!layout.getDefinition().hasExpressions()) {
-            return Optional.of(createEdit(writeRunGroups(uploadListener, () -> {})));
+            return Optional.of(createEdit(writeRunGroups(threadCount, uploadListener, () -> {})));
         }
         long startNanos = System.nanoTime();
         try {
-            return Optional.of(createEdit(writeRunGroups(uploadListener, () -> {
+            return Optional.of(createEdit(writeRunGroups(threadCount, uploadListener, () -> {
                 if (System.nanoTime() - startNanos > FLUSH_TIMEOUT.toNanos()) {
                     throw new WharfException(SqlState.QUERY_CANCELED, "the build took longer than " + FLUSH_TIMEOUT);
                 }
@@ -95,12 +107,11 @@ public final class IndexBuild {
         return edit;
     }
 
-    private List<RunGroup> writeRunGroups(Consumer<String> uploadListener, Runnable cancellationCheck) {
+    private List<RunGroup> writeRunGroups(
+            int threadCount, Consumer<String> uploadListener, Runnable cancellationCheck) {
         RunWriter writer = new RunWriter(scope, layout, uploadListener);
         List<RunGroup> runGroups = new ArrayList<>();
-        // Flushes and bulk writes keep half of the workers.
-        int parallelism = Math.max(1, scope.storage().getOptions().workerThreadCount() / 2);
-        for (List<List<Source>> groups : Lists.partition(groupSources(), parallelism)) {
+        for (List<List<Source>> groups : Lists.partition(groupSources(), threadCount)) {
             groups.stream()
                     .map(group -> scope.storage()
                             .getComputeWorkers()

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -43,35 +44,52 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
                 && index.layout().isStorable();
     }
 
-    /** Returns the task that uploads the next step of a build or merge of the index {@code layoutId}, or empty if none is due. */
+    /** Returns the task that uploads the next step of a merge or build of the index {@code layoutId}, or empty if none is due. */
     public Optional<Supplier<TransactionChanges>> findNextStep(long layoutId, BuildOrder order) {
-        StoredIndex index = state.findTableState(tableId) == null
-                ? null
-                : getTable().getIndexes().findIndex(layoutId);
-        if (index == null || !isMaintained(index)) {
+        int threadCount = IndexBuild.getDefaultThreadCount(state.getStorage());
+        return findMerges(layoutId)
+                .flatMap(merges -> merges.chooseMerges(List.of(), Set.of()).stream()
+                        .findFirst()
+                        .flatMap(merges::findStep))
+                .<Supplier<TransactionChanges>>map(step -> () -> step.writer().apply(threadCount))
+                .or(() -> findBuildStep(layoutId, order, threadCount));
+    }
+
+    private Optional<StoredIndex> findMaintainedIndex(long layoutId) {
+        return Optional.ofNullable(state.findTableState(tableId))
+                .map(table -> table.getIndexes().findIndex(layoutId))
+                .filter(this::isMaintained);
+    }
+
+    /** Returns empty unless the index {@code layoutId} has runs that may be merged. */
+    public Optional<IndexMerges> findMerges(long layoutId) {
+        return findMaintainedIndex(layoutId)
+                .filter(index -> !index.isOutdated() && !index.runs().isEmpty())
+                .map(index -> new IndexMerges(
+                        state,
+                        tableId,
+                        index,
+                        !listFilesToCover(getTable(), index).isEmpty()));
+    }
+
+    /** Returns the task that indexes the next files on {@code threadCount} threads, or empty if the index {@code layoutId} is complete. */
+    public Optional<Supplier<TransactionChanges>> findBuildStep(long layoutId, BuildOrder order, int threadCount) {
+        StoredIndex index = findMaintainedIndex(layoutId).orElse(null);
+        if (index == null) {
             return Optional.empty();
         } else if (index.isOutdated()) {
             return Optional.of(() -> createCommit(createClearingEdit(index)));
         }
         List<TableSegment> files = listFilesToCover(getTable(), index);
-        Optional<RunMerge> merge = files.isEmpty() || index.runs().size() >= MergePolicy.MAX_INPUT_COUNT
-                ? MergePolicy.chooseMerge(index, getTable().getRowCount())
-                : Optional.empty();
-        if (merge.isPresent()) {
-            return Optional.of(() -> createCommit(merge.get()
-                    .writeStep(
-                            new RunWriter(state.getUploadScope(), index.layout(), _ -> {}),
-                            getTable().getTree())));
-        }
-        int fileCount = Math.min(
-                files.size(),
-                Math.max(MAX_STEP_FILE_COUNT, state.getStorage().getOptions().workerThreadCount()));
+        int fileCount = Math.min(files.size(), Math.max(MAX_STEP_FILE_COUNT, 2 * threadCount));
         int firstIndex = order == BuildOrder.OLDEST_FIRST ? 0 : files.size() - fileCount;
         List<TableSegment> sources = files.subList(firstIndex, firstIndex + fileCount);
         return sources.isEmpty()
                 ? Optional.empty()
-                : Optional.of(() -> createCommit(buildRuns(index.layout(), sources)
-                        .addAllSources(Lists.transform(sources, SegmentRewriter::describeInput))));
+                : Optional.of(
+                        () -> createCommit(new IndexBuild(state.getUploadScope(), getTable(), index.layout(), sources)
+                                .writeRuns(threadCount)
+                                .addAllSources(Lists.transform(sources, SegmentRewriter::describeInput))));
     }
 
     /** Returns, in order, the files that the next steps of a build cover. */
@@ -128,10 +146,6 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
         return IndexEdit.newBuilder()
                 .setAdditions(StoredIndex.createEmpty(index.layout()).encodeIndex())
                 .setReplacesContent(true);
-    }
-
-    private IndexEdit.Builder buildRuns(IndexLayout layout, List<TableSegment> files) {
-        return new IndexBuild(state.getUploadScope(), getTable(), layout, files).writeRuns();
     }
 
     private TransactionChanges createCommit(IndexEdit.Builder edit) {

@@ -87,12 +87,22 @@ public final class IndexReader {
 
     /** Yields rows in batches. Every row of a batch sorts before every row of a later one. */
     public final class OrderedScan {
+        private static final int SLICE_ENTRY_COUNT = 16_384;
+
+        /** A scan of the table reads about this many rows in the time of one entry. */
+        private static final int SCANNED_ROWS_PER_ENTRY = 8;
+
         private final Iterator<KeySpan> spans;
         private final int fieldCount;
         private final boolean descending;
 
         /** At the first entry that has not been returned, or null between spans. */
         private @Nullable EntryCursor cursor;
+
+        /** The fields whose ties complete the current batch, once it has enough rows. */
+        private byte @Nullable [] lastFields;
+
+        private long passedEntryCount;
 
         private OrderedScan(Iterator<KeySpan> spans, int fieldCount, boolean descending) {
             this.spans = spans;
@@ -101,19 +111,25 @@ public final class IndexReader {
         }
 
         /**
-         * Returns the next {@code minRowCount} rows and their ties, or fewer at the end. Returns null, and cannot continue, if that
-         * takes more than {@code maxEntryCount} entries.
+         * Returns the next {@code minRowCount} rows and their ties, or fewer at the end. Returns null, and cannot continue, if those
+         * are more than {@code maxRowCount}, or if the entries of deleted rows cost more than a scan of the table.
          */
-        public @Nullable EntryBuffer readRows(int minRowCount, long maxEntryCount) {
+        public @Nullable EntryBuffer readRows(int minRowCount, long maxRowCount) {
             EntryBuffer rows = new EntryBuffer();
-            return storage.getLookupAdmission().callRead(() -> fillBatch(rows, minRowCount, maxEntryCount))
-                    ? rows
-                    : null;
+            lastFields = null;
+            long maxEntryCount = maxRowCount + tree.getRowCount() / SCANNED_ROWS_PER_ENTRY;
+            // Other lookups get their turns between the slices.
+            while (rows.size() <= maxRowCount && passedEntryCount <= maxEntryCount) {
+                if (storage.getLookupAdmission().callRead(() -> readSlice(rows, minRowCount))) {
+                    return rows.size() <= maxRowCount ? rows : null;
+                }
+            }
+            return null;
         }
 
-        private boolean fillBatch(EntryBuffer rows, int minRowCount, long maxEntryCount) {
-            byte[] lastFields = null;
-            for (long entryCount = 0; entryCount <= maxEntryCount; entryCount++) {
+        /** Returns whether the batch is complete. */
+        private boolean readSlice(EntryBuffer rows, int minRowCount) {
+            for (int count = 0; count < SLICE_ENTRY_COUNT; count++, passedEntryCount++) {
                 EntryCursor entry = peekEntry();
                 if (entry == null || (lastFields != null && !Arrays.equals(lastFields, copyOrderFields(entry)))) {
                     return true;

@@ -1,11 +1,16 @@
 package io.wharf.table.index;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
-/** Chooses the runs of an index to merge next. See journal/stored-indexes.md. */
+/** Chooses the runs of an index to merge next. See journal/stored-indexes.md and journal/parallel-maintenance.md. */
 final class MergePolicy {
     static final int MAX_INPUT_COUNT = 64;
 
@@ -17,29 +22,78 @@ final class MergePolicy {
 
     private MergePolicy() {}
 
-    /** Returns the smallest merge that is due or unfinished, so that a large one does not let small runs accumulate. */
-    static Optional<RunMerge> chooseMerge(StoredIndex index, long tableRowCount) {
+    /**
+     * Returns the merges that are due or unfinished, and that share no run with each other or with {@code runningMerges}. The
+     * smallest is first, so that a large one does not let small runs accumulate.
+     *
+     * @param staleRunIds the runs with so many entries of deleted rows that each is worth a rewrite
+     * @param expectsRuns whether a build is adding runs, for which a merge of fewer than the maximum waits
+     */
+    static List<RunMerge> chooseMerges(
+            StoredIndex index,
+            long tableRowCount,
+            List<IndexMerges.Merge> runningMerges,
+            Set<Long> staleRunIds,
+            boolean expectsRuns) {
+        Set<Long> busyRunIds = new HashSet<>();
+        List<Long> pendingSizes = new ArrayList<>();
+        for (IndexMerges.Merge running : runningMerges) {
+            busyRunIds.addAll(running.runIds());
+            pendingSizes.add(running.entryCount());
+        }
         List<RunMerge> merges = new ArrayList<>();
-        List<IndexRun> freeRuns = new ArrayList<>(index.runs());
-        for (IndexRun run : index.runs()) {
-            if (!run.getInputRunIds().isEmpty()) {
-                merges.add(new RunMerge(
-                        index.runs().stream()
-                                .filter(input -> run.getInputRunIds().contains(input.getId()))
-                                .toList(),
-                        run));
-                freeRuns.remove(run);
-                freeRuns.removeAll(merges.getLast().inputs());
+        for (RunMerge unfinished : listUnfinishedMerges(index)) {
+            if (Collections.disjoint(busyRunIds, unfinished.listRunIds())) {
+                merges.add(unfinished);
+                pendingSizes.add(unfinished.countAllEntries());
+            }
+            busyRunIds.addAll(unfinished.listRunIds());
+        }
+        List<IndexRun> freeRuns = index.runs().stream()
+                .filter(run -> !busyRunIds.contains(run.getId()))
+                .sorted(Comparator.comparingLong(IndexRun::getEntryCount))
+                .toList();
+        boolean purges = pendingSizes.isEmpty() && index.countEntries() > MAX_ENTRIES_PER_ROW * tableRowCount;
+        while (!freeRuns.isEmpty()) {
+            List<IndexRun> candidates = freeRuns.subList(0, Math.min(freeRuns.size(), MAX_INPUT_COUNT));
+            RunMerge merge = new RunMerge(
+                    candidates.subList(0, purges ? candidates.size() : countMergeableRuns(candidates)), null);
+            boolean isFull = candidates.size() == MAX_INPUT_COUNT;
+            if (merge.inputs().isEmpty() || (!isFull && (expectsRuns || awaitsLargeInput(merge, pendingSizes)))) {
+                break;
+            }
+            merges.add(merge);
+            pendingSizes.add(merge.countEntries());
+            freeRuns = freeRuns.subList(merge.inputs().size(), freeRuns.size());
+        }
+        for (IndexRun run : freeRuns) {
+            if (staleRunIds.contains(run.getId())) {
+                merges.add(new RunMerge(List.of(run), null));
             }
         }
-        freeRuns.sort(Comparator.comparingLong(IndexRun::getEntryCount));
-        List<IndexRun> candidates = freeRuns.subList(0, Math.min(freeRuns.size(), MAX_INPUT_COUNT));
-        boolean purges = merges.isEmpty() && index.countEntries() > MAX_ENTRIES_PER_ROW * tableRowCount;
-        int inputCount = purges ? candidates.size() : countMergeableRuns(candidates);
-        if (inputCount > 0) {
-            merges.add(new RunMerge(candidates.subList(0, inputCount), null));
-        }
-        return merges.stream().min(Comparator.comparingLong(RunMerge::countEntries));
+        merges.sort(Comparator.comparingLong(RunMerge::countEntries));
+        return merges;
+    }
+
+    static List<RunMerge> listUnfinishedMerges(StoredIndex index) {
+        Map<Long, IndexRun> runsById = new HashMap<>();
+        index.runs().forEach(run -> runsById.put(run.getId(), run));
+        return index.runs().stream()
+                .filter(run -> !run.getInputRunIds().isEmpty())
+                .map(output -> new RunMerge(
+                        output.getInputRunIds().stream()
+                                .map(runsById::get)
+                                .filter(Objects::nonNull)
+                                .toList(),
+                        output))
+                .toList();
+    }
+
+    /** Returns whether a pending merge will yield a run that should join {@code merge}. Without the wait, each three of many equal outputs would be merged again. */
+    private static boolean awaitsLargeInput(RunMerge merge, List<Long> pendingSizes) {
+        long largestSize = merge.inputs().getLast().getEntryCount();
+        return pendingSizes.stream()
+                .anyMatch(size -> size * MIN_GROWTH_FACTOR >= largestSize && size <= merge.countEntries());
     }
 
     private static int countMergeableRuns(List<IndexRun> ascendingRuns) {

@@ -1,0 +1,130 @@
+package io.wharf.table.index;
+
+import io.wharf.table.TableSnapshot;
+import io.wharf.table.proto.IndexPart;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.run.EntryCursor;
+import io.wharf.table.run.KeySpan;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.write.Changes;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+
+/** The merges of the runs of one index in one state. Any number of them can run at once, on any nodes. */
+public final class IndexMerges {
+    /**
+     * Names a merge in later states too.
+     *
+     * @param entryCount about how many entries its output will have
+     */
+    public record Merge(List<Long> runIds, long entryCount) {}
+
+    /** The next commit of a merge. {@code writer} uploads its parts, on up to the given number of threads. */
+    public record Step(int maxThreadCount, IntFunction<TransactionChanges> writer) {}
+
+    /** A run with this share of entries of deleted rows is rewritten. That costs at most four entries for each one that it drops. */
+    private static final double MAX_DEAD_FRACTION = 0.25;
+
+    private static final int MAX_THREAD_COUNT = 64;
+    private static final int SAMPLED_PART_COUNT = 8;
+    private static final int ENTRIES_PER_SAMPLE = 128;
+
+    private final DatabaseState state;
+    private final long tableId;
+    private final StoredIndex index;
+    private final SegmentTree tree;
+    private final boolean expectsRuns;
+
+    IndexMerges(DatabaseState state, long tableId, StoredIndex index, boolean expectsRuns) {
+        this.state = state;
+        this.tableId = tableId;
+        this.index = index;
+        this.tree = state.getTableState(tableId).getTree();
+        this.expectsRuns = expectsRuns;
+    }
+
+    /** Returns the merges that can start beside {@code runningMerges}, the most urgent first. They include those of {@link #sampleStaleRuns}. */
+    public List<Merge> chooseMerges(List<Merge> runningMerges, Set<Long> staleRunIds) {
+        return MergePolicy.chooseMerges(index, tree.getRowCount(), runningMerges, staleRunIds, expectsRuns).stream()
+                .map(merge -> new Merge(merge.listRunIds(), merge.countAllEntries()))
+                .toList();
+    }
+
+    /** Returns empty if another node has finished {@code merge}, or has taken one of its runs for another. */
+    public Optional<Step> findStep(Merge merge) {
+        Set<Long> runIds = Set.copyOf(merge.runIds());
+        for (RunMerge unfinished : MergePolicy.listUnfinishedMerges(index)) {
+            if (unfinished.listRunIds().stream().anyMatch(runIds::contains)) {
+                return runIds.containsAll(unfinished.listRunIds())
+                        ? Optional.of(createStep(unfinished))
+                        : Optional.empty();
+            }
+        }
+        List<IndexRun> inputs = merge.runIds().stream()
+                .map(index::findRun)
+                .filter(Objects::nonNull)
+                .toList();
+        return inputs.size() == runIds.size() ? Optional.of(createStep(new RunMerge(inputs, null))) : Optional.empty();
+    }
+
+    private Step createStep(RunMerge merge) {
+        RunWriter writer = new RunWriter(state.getUploadScope(), index.layout(), _ -> {});
+        return new Step(
+                merge.divideKeys(MAX_THREAD_COUNT).size(),
+                threadCount -> Changes.startMaintenance(state, tableId)
+                        .addIndexEdits(
+                                merge.writeStep(writer, tree, threadCount).setTableId(tableId))
+                        .build());
+    }
+
+    public long countEntries() {
+        return index.countEntries();
+    }
+
+    private long estimateDeadEntryCount() {
+        return index.countEntries()
+                - countLiveRows(tree.listSegments())
+                + countLiveRows(index.listUncoveredSegments(tree));
+    }
+
+    private static long countLiveRows(List<TableSegment> segments) {
+        return segments.stream().mapToLong(TableSegment::getLiveRowCount).sum();
+    }
+
+    /** Returns the ids of the runs in which the entries of deleted rows cluster. It visits all segments, and reads a few leaves of each run that is small enough for that. */
+    public Set<Long> sampleStaleRuns() {
+        long deadEntryCount = estimateDeadEntryCount();
+        return index.runs().stream()
+                .filter(run -> run.getEntryCount() * MAX_DEAD_FRACTION <= deadEntryCount
+                        && sampleDeadFraction(run) >= MAX_DEAD_FRACTION)
+                .map(IndexRun::getId)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Takes the entries at both ends of evenly spaced parts. */
+    private double sampleDeadFraction(IndexRun run) {
+        int sampleCount = 0;
+        int deadCount = 0;
+        int stride = Math.ceilDiv(run.getParts().size(), SAMPLED_PART_COUNT);
+        for (int partIndex = 0; partIndex < run.getParts().size(); partIndex += stride) {
+            IndexPart part = run.getParts().get(partIndex).getDescriptor();
+            KeySpan span = new KeySpan(
+                    part.getFirstKey().toByteArray(),
+                    KeySpan.createForStoredPrefix(part.getLastKey().toByteArray())
+                            .end());
+            for (boolean descending : new boolean[] {false, true}) {
+                EntryCursor entries = RunCursor.openForQuery(state.getStorage(), run, span, descending);
+                for (int count = 0; count < ENTRIES_PER_SAMPLE && entries.advanceEntry(); count++, sampleCount++) {
+                    deadCount += tree.findLiveAddress(entries.getRowId()) == TableSnapshot.ABSENT ? 1 : 0;
+                }
+            }
+        }
+        return (double) deadCount / Math.max(1, sampleCount);
+    }
+}
