@@ -116,17 +116,17 @@ class MaintenanceServiceTest {
             writeTable(database, (_, writer) -> writer.appendRows(rows));
         }
         await().until(() -> measureIndex(database).runCount() == 1);
-        assertThat(measureIndex(database).entryCount()).isEqualTo(3 * runRowCount);
+        assertThat(measureIndex(database).entryCount()).isEqualTo(3L * runRowCount);
 
-        writeTable(database, (_, writer) -> writer.appendRows(createKeys(3 * runRowCount, 120_000)));
+        writeTable(database, (_, writer) -> writer.appendRows(createKeys(3L * runRowCount, 120_000)));
         int deletedCount = 60_000;
         writeTable(
                 database,
                 (snapshot, writer) ->
-                        writer.deleteRows(snapshot.findKeys(createKeys(3 * runRowCount, deletedCount)), deletedCount));
+                        writer.deleteRows(snapshot.findKeys(createKeys(3L * runRowCount, deletedCount)), deletedCount));
 
         await().atMost(Duration.ofMinutes(1))
-                .until(() -> measureIndex(database).entryCount() == 3 * runRowCount + 120_000 - deletedCount);
+                .until(() -> measureIndex(database).entryCount() == 3L * runRowCount + 120_000 - deletedCount);
     }
 
     private static IndexSize measureIndex(Database database) {

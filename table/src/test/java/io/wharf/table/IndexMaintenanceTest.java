@@ -171,6 +171,10 @@ class IndexMaintenanceTest {
             }
             database.commitWorkspace(TestDatabase.deleteKeys(
                     database.beginTransaction(), random.longs(10, 0, nextKey).distinct()));
+            if (random.nextBoolean()) {
+                database.commitChanges(database.prepareFold(TABLE_ID));
+                database.evictStoredSets();
+            }
             Collections.shuffle(steps, random);
             for (TransactionChanges step : steps) {
                 assertThat(database.head.checkChanges(step)).isInstanceOf(ChangeCheck.Valid.class);
@@ -178,6 +182,7 @@ class IndexMaintenanceTest {
                 assertIndexHasCoveredRows();
             }
         }
+        assertThat(database.head.getTableState(TABLE_ID).getTree().hasStoredSets()).isTrue();
         assertThat(maxMergeCount).isGreaterThan(2);
         assertThat(maxThreadCount).isGreaterThan(2);
         assertThat(measureIndex().runCount()).isLessThan(3);

@@ -67,9 +67,17 @@ public final class IndexReader {
      * if the spans have more than {@code maxEntryCount} entries.
      */
     public @Nullable EntryBuffer findRows(List<KeySpan> spans, long maxEntryCount) {
+        EntryBuffer matches = new EntryBuffer();
+        if (!new RunSearch(storage, spans, maxEntryCount, (_, entry) -> matches.addEntry(entry))
+                .searchRuns(index.runs(), null)) {
+            return null;
+        }
         EntryBuffer rows = new EntryBuffer();
-        RunSearch search = new RunSearch(storage, spans, maxEntryCount, (_, entry) -> addLiveRow(entry, rows));
-        return search.searchRuns(index.runs(), null) ? rows : null;
+        EntryCursor entries = PrefetchingCursor.prefetchLiveness(matches.listEntries(), tree);
+        while (entries.advanceEntry()) {
+            addLiveRow(entries, rows);
+        }
+        return rows;
     }
 
     /** Opens a scan of {@code spans}, one after another, in the order of the first {@code fieldCount} fields. */
@@ -157,7 +165,8 @@ public final class IndexReader {
                                 .map(run -> RunCursor.openForQuery(storage, run, span, descending))
                                 .toList(),
                         descending);
-                cursor = merged.advanceEntry() ? merged : null;
+                EntryCursor entries = PrefetchingCursor.prefetchLiveness(merged, tree);
+                cursor = entries.advanceEntry() ? entries : null;
             }
             return cursor;
         }

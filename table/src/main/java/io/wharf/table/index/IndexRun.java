@@ -1,5 +1,8 @@
 package io.wharf.table.index;
 
+import java.util.Comparator;
+import com.google.protobuf.ByteString;
+import io.wharf.table.proto.IndexPart;
 import com.google.common.collect.Lists;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
@@ -10,6 +13,10 @@ import java.util.stream.Stream;
 
 /** A sorted run: parts whose entries ascend from each to the next. Immutable; compared by identity. */
 public final class IndexRun {
+    private static final Comparator<IndexPart> LAST_ENTRY_ORDER = Comparator.comparing(
+                    IndexPart::getLastKey, ByteString.unsignedLexicographicalComparator())
+            .thenComparingLong(part -> part.getLastRowId() + part.getRowIdOffset());
+
     private final long id;
     private final int firstPartNumber;
     private final List<RunPart> parts;
@@ -106,6 +113,11 @@ public final class IndexRun {
     /** Returns the index of the first part that starts after {@code span}. */
     int findEndPart(KeySpan span) {
         return countLeadingParts(part -> !part.startsAfter(span));
+    }
+
+    /** Returns the number of parts that have no entry after the last one of {@code other}. */
+    int countPartsUpTo(IndexPart other) {
+        return countLeadingParts(part -> LAST_ENTRY_ORDER.compare(part.getDescriptor(), other) <= 0);
     }
 
     private int countLeadingParts(Predicate<RunPart> isLeading) {

@@ -105,11 +105,6 @@ final class RunCursor extends EntryCursor {
         };
     }
 
-    /** Returns the number of parts before the current entry of an ascending cursor, or all parts once it has ended. */
-    int countPassedParts() {
-        return leaf == null ? run.getParts().size() : partIndex;
-    }
-
     @Override
     public boolean advanceEntry() {
         while (leaf == null || !leaf.advanceEntry()) {

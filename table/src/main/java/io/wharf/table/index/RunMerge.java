@@ -31,8 +31,7 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
 
     private static final int OPEN_RANGE_PART_COUNT = 8;
 
-    /** The parts of one range, and how many parts of each input lie before its end. */
-    private record WrittenRange(List<IndexPart> parts, List<Integer> passedPartCounts) {}
+    private record WrittenRange(List<IndexPart> parts, boolean hasMoreEntries) {}
 
     /** Uploads the parts of the step, on up to {@code threadCount} threads. {@code tree} has the segments of the version of the runs. */
     IndexEdit.Builder writeStep(RunWriter writer, SegmentTree tree, int threadCount) {
@@ -50,9 +49,10 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
         closedRanges.forEach(range -> continuation.addAllParts(Cancellation.awaitCancellably(range).parts));
         continuation.addAllParts(lastRange.parts);
         IndexEdit.Builder edit = IndexEdit.newBuilder();
-        for (int index = 0; index < inputs.size(); index++) {
-            IndexRun input = inputs.get(index);
-            int consumedPartCount = lastRange.passedPartCounts.get(index);
+        for (IndexRun input : inputs) {
+            int consumedPartCount = lastRange.hasMoreEntries
+                    ? input.countPartsUpTo(lastRange.parts.getLast())
+                    : input.getParts().size();
             edit.addMergeInputsBuilder()
                     .setRunId(input.getId())
                     .setFirstPartNumber(input.getFirstPartNumber())
@@ -108,15 +108,13 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
         IndexPart lastPart = getLastWrittenPart();
         byte[] lastKey = lastPart.getLastKey().toByteArray();
         long lastRowId = lastPart.getLastRowId() + lastPart.getRowIdOffset();
-        List<RunCursor> cursors = RunCursor.openForPass(storage, inputs, range);
-        EntryCursor entries = RunCursor.mergeCursors(storage, cursors, false)
+        EntryCursor merged = RunCursor.mergeCursors(storage, RunCursor.openForPass(storage, inputs, range), false);
+        EntryCursor entries = PrefetchingCursor.prefetchLiveness(merged, tree)
                 .filterEntries(entry -> (entry.getRowId() > lastRowId || entry.compareKey(lastKey) > 0)
                         && tree.findLiveAddress(entry.getRowId()) != TableSnapshot.ABSENT);
         IndexRunRecord.Builder run = IndexRunRecord.newBuilder();
-        writer.writeParts(entries, countAllEntries(), maxPartCount, run);
-        return new WrittenRange(
-                run.getPartsList(),
-                cursors.stream().map(RunCursor::countPassedParts).toList());
+        boolean hasMoreEntries = writer.writeParts(entries, countAllEntries(), maxPartCount, run);
+        return new WrittenRange(run.getPartsList(), hasMoreEntries);
     }
 
     /** Returns the number of entries that remain to be merged. */

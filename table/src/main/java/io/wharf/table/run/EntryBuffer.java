@@ -79,6 +79,11 @@ public final class EntryBuffer {
         return openCursor(order);
     }
 
+    /** Returns the entries in the order in which they were added. */
+    public EntryCursor listEntries() {
+        return openCursor(Indexes.createRange(0, size()));
+    }
+
     /** Returns the entries from the last to the first. */
     public EntryCursor reverseEntries() {
         return openCursor(IntArrays.reverse(Indexes.createRange(0, size())));
