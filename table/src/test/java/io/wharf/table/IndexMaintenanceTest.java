@@ -182,7 +182,8 @@ class IndexMaintenanceTest {
                 assertIndexHasCoveredRows();
             }
         }
-        assertThat(database.head.getTableState(TABLE_ID).getTree().hasStoredSets()).isTrue();
+        assertThat(database.head.getTableState(TABLE_ID).getTree().hasStoredSets())
+                .isTrue();
         assertThat(maxMergeCount).isGreaterThan(2);
         assertThat(maxThreadCount).isGreaterThan(2);
         assertThat(measureIndex().runCount()).isLessThan(3);

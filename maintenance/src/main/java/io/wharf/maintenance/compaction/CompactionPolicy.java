@@ -239,7 +239,8 @@ final class CompactionPolicy {
                 ? new FileSize(
                         rowCount,
                         rowCount - segment.deletions().getDeletedCount(),
-                        (file.isFull() && segment.deletions().getDeletedCount() < rowCount) || awaitsMaterialization(segment))
+                        (file.isFull() && segment.deletions().getDeletedCount() < rowCount)
+                                || awaitsMaterialization(segment))
                 : new FileSize(rowCount, rowCount, true);
     }
 

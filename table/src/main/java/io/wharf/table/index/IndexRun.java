@@ -1,12 +1,12 @@
 package io.wharf.table.index;
 
-import java.util.Comparator;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.wharf.table.proto.IndexPart;
-import com.google.common.collect.Lists;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.run.KeySpan;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
