@@ -1,5 +1,8 @@
 package io.wharf.engine;
 
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.write.FoldWriter;
+import io.wharf.common.FormatFeature;
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
@@ -180,7 +183,7 @@ final class TestCluster implements AutoCloseable {
         storageAvailable = available;
     }
 
-    /** Rewrites the inline rows of each table into new files, and then its bulk rows, as maintenance would. */
+    /** Rewrites the inline rows of each table into new files, and then its bulk rows, and folds the files, as maintenance would. */
     void compactTables(String databaseName) {
         Database database = commitServices.getFirst().openDatabase(databaseName);
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
@@ -198,9 +201,13 @@ final class TestCluster implements AutoCloseable {
             for (List<Segment> segments : pin.getState().getTable(tableId).getSegments().stream()
                     .collect(Collectors.groupingBy(RowIdSpace::findSpace))
                     .values()) {
-                database.commitMaintenance(Changes.rewriteSegments(pin.getState(), tableId, segments));
-            }
-        }
+                version = database.commitMaintenance(Changes.rewriteSegments(pin.getState(), tableId, segments)); } }
+try (PinnedSnapshot pin = database.acquireSnapshot(version, true)) {
+  List<TableSegment> files = pin.getState().getTableState(tableId).getTree().listFoldableFiles(0, 1, Integer.MAX_VALUE);
+  if (!files.isEmpty() && pin.getState().getStorage().getClusterFormat().allowsFeature(FormatFeature.DELETE_RUNS)) {
+    database.commitMaintenance(FoldWriter.writeFold(pin.getState(), tableId, files));
+  }
+}
     }
 
     /** See {@link TableStorage#setMinInheritedColumnCount}. */

@@ -1,5 +1,8 @@
 package io.wharf.engine.write;
 
+import io.wharf.table.Segment;
+import io.wharf.table.write.TableWriter;
+import io.wharf.optimizer.pruning.FileCoverage;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -64,6 +67,10 @@ public final class WriteStatement {
     private @Nullable WriteOutcome outcome;
     private boolean reported;
     private boolean headConfirmed;
+
+/** The rows that {@link #deleteCoveredFiles} has deleted in the current run. */
+private long coveredRowCount;
+
     private @Nullable SnapshotChange snapshotChange;
     private @Nullable WharfException lastError;
     private @Nullable StatementBatch batch;
@@ -464,7 +471,8 @@ public final class WriteStatement {
             snapshotChange = null;
         }
         reservation.resetUsage();
-        Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
+coveredRowCount = 0;
+Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
         Write write = CommandQueries.findWrite(command);
         Command.ChangeSchema schemaChange =
                 scope.planSchemaChange(command, workspace.getSnapshot().getCatalog());
@@ -510,8 +518,9 @@ public final class WriteStatement {
                     () -> load.loadFiles(
                             (Command.CopyFrom) command, plan.getQueries().getMainQuery(), changed));
         }
-        DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
         boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
+Workspace target = runsBulkQuery && changedKeys == null && !mayReplaceOrphans ? deleteCoveredFiles(write, changed) : changed;
+DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : target).getSnapshot();
         Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
         Optional<WriteSplitter.SplitWrite> split = runsBulkQuery
                         && changedKeys == null
@@ -523,7 +532,7 @@ public final class WriteStatement {
                 : Optional.empty();
         if (split.isPresent()) {
             try {
-                return runParts(command, write, () -> split.get().runParts(changed, scope::reportProgress));
+                return runParts(command, write, () -> split.get().runParts(target, scope::reportProgress));
             } catch (WharfException e) {
                 // A stage can compute a value for a row that a later join removes, so only an undivided run reports a
                 // data exception.
@@ -533,7 +542,7 @@ public final class WriteStatement {
                 reservation.resetUsage();
             }
         }
-        try (ChangeApplier applier = new ChangeApplier(write, changed, reservation, scope)) {
+        try (ChangeApplier applier = new ChangeApplier(write, target, reservation, scope)) {
             applier.recordKeys(changedKeys);
             recordAssignments.accept(applier);
             if (evaluated != null) {
@@ -545,14 +554,27 @@ public final class WriteStatement {
                 applier.applyBatch(changes);
             }
             Workspace written = applier.finishChanges();
-            setOutcome(WriteOutcome.createForRows(command, write, applier.getRowCount(), applier.getReturnedRows()));
+            setOutcome(WriteOutcome.createForRows(command, write, coveredRowCount + applier.getRowCount(), applier.getReturnedRows()));
             return written;
         } finally {
             reservation.finishRun();
         }
     }
 
-    /** Returns {@code workspace} with the DDL of a statement that also writes rows, if it has any. */
+    /** Returns {@code workspace} without the rows of the files that {@code write} deletes entirely, which its query then skips. */
+private Workspace deleteCoveredFiles(Write write, Workspace workspace) {
+  List<Segment> files = FileCoverage.findDeletedFiles(write, scope.createContext(workspace.getSnapshot(), Map.of()));
+  if (files.isEmpty()) { return workspace; }
+  try (TableWriter writer = workspace.openWriter(write.table().id(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+    for (Segment file : files) {
+      scope.getCancellation().throwIfCancelled();
+      coveredRowCount += writer.deleteSegment(file);
+    }
+    return writer.finish();
+  }
+}
+
+/** Returns {@code workspace} with the DDL of a statement that also writes rows, if it has any. */
     Workspace applySchemaChange(Workspace workspace) {
         Command.ChangeSchema change = scope.planSchemaChange(
                 plan.getCommand(), workspace.getSnapshot().getCatalog());
@@ -650,7 +672,7 @@ public final class WriteStatement {
             reservation.acquireBulkPermit(scope.getCancellation());
             WriteSplitter.Result result = parts.get();
             setOutcome(
-                    WriteOutcome.createForRows(command, write, result.rowCount(), new ReturnedRows(write, List.of())));
+                    WriteOutcome.createForRows(command, write, coveredRowCount + result.rowCount(), new ReturnedRows(write, List.of())));
             return result.workspace();
         } finally {
             reservation.finishRun();

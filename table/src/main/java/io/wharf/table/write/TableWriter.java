@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import io.wharf.table.Segment;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.data.ColumnDefinition;
@@ -126,7 +127,15 @@ public final class TableWriter implements AutoCloseable {
         return isDeleted;
     }
 
-    /** Returns whether this statement has deleted the live row of the snapshot at {@code address}. */
+    /** Deletes the live rows of {@code segment}, of which this statement has deleted none, without reading them. Returns their number. */
+public int deleteSegment(Segment segment) {
+  int rowCount = segment.data().getRowCount() - segment.deletions().getDeletedCount();
+  deletes.deleteSegment(segment);
+  rowCountChange -= rowCount;
+  return rowCount;
+}
+
+/** Returns whether this statement has deleted the live row of the snapshot at {@code address}. */
     public boolean hasDeletedRow(long address) {
         return deletes.isDeleted(address);
     }
