@@ -1,8 +1,5 @@
 package io.wharf.engine;
 
-import io.wharf.table.state.TableSegment;
-import io.wharf.table.write.FoldWriter;
-import io.wharf.common.FormatFeature;
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
@@ -17,6 +14,7 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.node.PeerInterceptor;
 import io.wharf.commit.node.PeerMethod;
 import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
@@ -39,7 +37,9 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
+import io.wharf.table.state.TableSegment;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.FoldWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -201,13 +201,17 @@ final class TestCluster implements AutoCloseable {
             for (List<Segment> segments : pin.getState().getTable(tableId).getSegments().stream()
                     .collect(Collectors.groupingBy(RowIdSpace::findSpace))
                     .values()) {
-                version = database.commitMaintenance(Changes.rewriteSegments(pin.getState(), tableId, segments)); } }
-try (PinnedSnapshot pin = database.acquireSnapshot(version, true)) {
-  List<TableSegment> files = pin.getState().getTableState(tableId).getTree().listFoldableFiles(0, 1, Integer.MAX_VALUE);
-  if (!files.isEmpty() && pin.getState().getStorage().getClusterFormat().allowsFeature(FormatFeature.DELETE_RUNS)) {
-    database.commitMaintenance(FoldWriter.writeFold(pin.getState(), tableId, files));
-  }
-}
+                version = database.commitMaintenance(Changes.rewriteSegments(pin.getState(), tableId, segments));
+            }
+        }
+        try (PinnedSnapshot pin = database.acquireSnapshot(version, true)) {
+            List<TableSegment> files =
+                    pin.getState().getTableState(tableId).getTree().listFoldableFiles(0, 1, Integer.MAX_VALUE);
+            if (!files.isEmpty()
+                    && pin.getState().getStorage().getClusterFormat().allowsFeature(FormatFeature.DELETE_RUNS)) {
+                database.commitMaintenance(FoldWriter.writeFold(pin.getState(), tableId, files));
+            }
+        }
     }
 
     /** See {@link TableStorage#setMinInheritedColumnCount}. */

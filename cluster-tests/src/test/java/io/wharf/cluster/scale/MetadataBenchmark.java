@@ -3,7 +3,15 @@ package io.wharf.cluster.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.cluster.harness.TestCluster;
+import io.wharf.commit.Database;
+import io.wharf.commit.PinnedSnapshot;
 import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.StateCheckpoint;
+import io.wharf.table.state.Checkpoint;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.SegmentTree;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +32,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -39,14 +48,15 @@ import org.junit.jupiter.api.io.TempDir;
 class MetadataBenchmark {
     private static final int DATABASE_COUNT = Integer.getInteger("wharf.benchmark.databases", 1000);
     private static final int FILE_COUNT = Integer.getInteger("wharf.benchmark.files", 1_000_000);
+    private static final long INGESTED_ROW_COUNT = Long.getLong("wharf.benchmark.rows", 200_000_000);
     private static final String OWNER = "ingest-0";
     private static final String READER = "dashboards-0";
     private static final String CONFIGURATION = """
             [local]
             pin_cores = false
-            group_defaults = { heap_mb = 5120 }
+            group_defaults = { heap_mb = %d }
             groups = { storage.heap_mb = 1024, etl.nodes = 0, science.nodes = 0, dev.nodes = 0 }
-            """;
+            """.formatted(Integer.getInteger("wharf.benchmark.heapMb", 5120));
 
     /** The one real file lies in the middle of the synthetic ones, and new rows follow them all. */
     private static final long FIRST_REAL_ID = FILE_COUNT / 2 * SyntheticFiles.ROWS_PER_FILE;
@@ -87,6 +97,7 @@ class MetadataBenchmark {
     @Test
     void measureManyFiles() throws Exception {
         measureEmptyCluster();
+        long emptyBytes = measureLiveHeap(OWNER);
         SyntheticFiles.commitFiles(cluster, directory.resolve("loader"), 0, FILE_COUNT / 2);
         cluster.executeSql(OWNER, """
                 INSERT INTO shipments (id, booked_at, code)
@@ -94,6 +105,8 @@ class MetadataBenchmark {
         SyntheticFiles.commitFiles(cluster, directory.resolve("loader"), FILE_COUNT / 2 + 1, FILE_COUNT + 1);
         measureCommits("warm-up");
         measureCommits("files");
+        System.out.printf(
+                "live heap of the owner: %d bytes a file%n", (measureLiveHeap(OWNER) - emptyBytes) / FILE_COUNT);
         measureQueries(
                 "range of a bigint",
                 id -> "SELECT count(*) FROM shipments WHERE booked_at BETWEEN %d AND %d".formatted(id, id));
@@ -104,6 +117,89 @@ class MetadataBenchmark {
                 "general executor", id -> "SELECT rank() OVER (ORDER BY code) FROM shipments WHERE booked_at = " + id);
         measureTakeover(List.of("wharf"));
         measureCommits("successor");
+    }
+
+    /** Each commit inserts 8,000 rows. Updates reach 2% as many of the newest rows, and 0.2% as many of all rows. */
+    @Test
+    void measureSustainedIngest() throws Exception {
+        cluster.executeSql(OWNER, "CREATE TABLE events (id bigint PRIMARY KEY, revision int)");
+        SyntheticFiles.joinCluster(cluster, directory.resolve("observer"), database -> {
+            try (Connection connection = cluster.openConnection(OWNER)) {
+                long updateCount = 0;
+
+                for (long rowCount = 0; rowCount < INGESTED_ROW_COUNT; ) {
+                    long firstId = rowCount;
+                    rowCount += 8000;
+                    TestCluster.executeSql(
+                            connection,
+                            "INSERT INTO events SELECT id, 0 FROM generate_series(%d, %d) AS id"
+                                    .formatted(firstId, rowCount - 1));
+                    List<String> ids = LongStream.concat(
+                                    random.longs(160, Math.max(0, rowCount - 40_000), rowCount),
+                                    random.longs(16, 0, rowCount))
+                            .distinct()
+                            .mapToObj(Long::toString)
+                            .toList();
+                    TestCluster.executeSql(
+                            connection,
+                            "UPDATE events SET revision = revision + 1 WHERE id IN (%s)"
+                                    .formatted(String.join(",", ids)));
+                    updateCount += ids.size();
+                    if (rowCount % (INGESTED_ROW_COUNT / 10) < 8000) {
+                        printSizes(database, rowCount);
+                    }
+                }
+                assertThat(cluster.queryLong(READER, "SELECT sum(revision) FROM events"))
+                        .isEqualTo(updateCount);
+            } catch (SQLException exception) {
+                throw new IllegalStateException(exception);
+            }
+        });
+    }
+
+    /** A checkpoint's chunks of unflushed rows do not depend on the table's size, and are left out. */
+    private static void printSizes(Database database, long rowCount) {
+        try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
+            DatabaseState state = snapshot.getState();
+            SegmentTree tree = state.getTableState(state.getCatalog()
+                            .findRelation("public", "events")
+                            .orElseThrow()
+                            .id())
+                    .getTree();
+            StateCheckpoint.Relation checkpoint =
+                    Checkpoint.exportState(state, (_, _) -> {}).getRoot().getRelationsList().stream()
+                            .filter(relation ->
+                                    relation.getDefinition().getName().equals("events"))
+                            .findFirst()
+                            .orElseThrow();
+            System.out.printf(
+                    "%d rows in %d segments: %d bytes of metadata, of which %d can be folded; %d bytes of descriptors and %d of recent deletes in a full checkpoint%n",
+                    rowCount,
+                    tree.size(),
+                    state.getMetadataBytes(),
+                    tree.getFoldableBytes(),
+                    IntStream.range(0, checkpoint.getChunksCount())
+                            .filter(index -> !checkpoint.getChunkHashes(index).isEmpty())
+                            .mapToLong(index -> checkpoint.getChunks(index).getSizeBytes())
+                            .sum(),
+                    checkpoint.getRecentDeleteChunksList().stream()
+                            .mapToLong(ObjectReference::getSizeBytes)
+                            .sum());
+        }
+    }
+
+    /** The last line of a class histogram has the size of all reachable objects. */
+    private long measureLiveHeap(String nodeId) throws IOException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                        cluster.readNodeStatus(nodeId).get("pid").asText(),
+                        "GC.class_histogram")
+                .start();
+        try (BufferedReader output = process.inputReader()) {
+            List<String> lines = output.lines().toList();
+            lines.stream().limit(18).forEach(System.out::println);
+            return Long.parseLong(lines.getLast().substring(lines.getLast().lastIndexOf(' ') + 1));
+        }
     }
 
     @Test

@@ -19,23 +19,32 @@ import io.wharf.server.config.Configuration;
 import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.node.StoreConnection;
 import io.wharf.table.TableStorage;
+import io.wharf.table.deletes.StoredSetWriter;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.FileStatistics;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.StoredSetRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Joins a local cluster as a node, and commits the descriptors of full files that do not exist. A statement that reads
- * one fails, so a right answer also proves that pruning excluded them all.
+ * one fails, so a right answer also proves that pruning excluded them all. Each has the handles of an id set with 2% of gaps, and of two
+ * mask layers with a tenth of its rows. It has some recent deletes too.
  */
 final class SyntheticFiles {
     static final long ROWS_PER_FILE = 1 << 20;
@@ -48,7 +57,34 @@ final class SyntheticFiles {
 
     private static final int FILES_PER_COMMIT = 2000;
 
+    private static final int FILES_PER_SET_OBJECT = 32;
+
+    /** The budget for recent deletes holds about one for this many files. */
+    private static final int FILES_PER_RECENT_DELETE = 4;
+
+    private static final StoredSetRecord IDS = describeSet(createRandomSet(ROWS_PER_FILE, 0.98));
+    private static final StoredSetRecord LARGE_LAYER = describeSet(createRandomSet(ROWS_PER_FILE / 10 - 1000, 0.1));
+    private static final StoredSetRecord SMALL_LAYER = describeSet(createRandomSet(200, 0.0003));
+
     private SyntheticFiles() {}
+
+    private static RowIdSet createRandomSet(long size, double density) {
+        Random random = new Random(size);
+        RowIdSet.Builder values = new RowIdSet.Builder();
+        LongStream.iterate(0, value -> value + 1)
+                .filter(_ -> random.nextDouble() < density)
+                .limit(size)
+                .forEach(values::addId);
+        return values.build();
+    }
+
+    private static StoredSetRecord describeSet(RowIdSet values) {
+        List<StoredSetRecord> records = new ArrayList<>();
+        StoredSetWriter writer = new StoredSetWriter(_ -> ObjectReference.getDefaultInstance());
+        writer.addSet(values, records::add);
+        writer.uploadSets();
+        return records.getFirst();
+    }
 
     static String formatCode(long id) {
         return "WF%016d".formatted(id);
@@ -57,6 +93,15 @@ final class SyntheticFiles {
     /** Adds the files from {@code firstIndex} to {@code endIndex - 1}. File i has the ids from {@code i * ROWS_PER_FILE}. */
     static void commitFiles(TestCluster cluster, Path cacheDirectory, long firstIndex, long endIndex)
             throws IOException {
+        joinCluster(cluster, cacheDirectory, database -> {
+            for (long index = firstIndex; index < endIndex; index += FILES_PER_COMMIT) {
+                commitBatch(database, index, Math.min(endIndex, index + FILES_PER_COMMIT));
+            }
+        });
+    }
+
+    /** Runs {@code task} with the database {@code wharf}, as a further node of {@code cluster}. */
+    static void joinCluster(TestCluster cluster, Path cacheDirectory, Consumer<Database> task) throws IOException {
         Configuration configuration = new ClusterDirectory(cluster.getDirectory()).readConfiguration();
         try (StoreConnection connection = new StoreConnection(configuration);
                 TableStorage storage = new TableStorage(
@@ -66,10 +111,7 @@ final class SyntheticFiles {
                 CommitService service = CommitService.start(
                         new NodeAddress("loader-0", "loader", "127.0.0.1", 0, 0),
                         CommitEnvironment.createDefault(connection.getStore(), storage, transport))) {
-            Database database = service.openDatabase("wharf");
-            for (long index = firstIndex; index < endIndex; index += FILES_PER_COMMIT) {
-                commitBatch(database, index, Math.min(endIndex, index + FILES_PER_COMMIT));
-            }
+            task.accept(service.openDatabase("wharf"));
         }
     }
 
@@ -84,13 +126,43 @@ final class SyntheticFiles {
                             database.getId(),
                             ManifestLog.formatVersion(snapshot.getState().getVersion()));
             TransactionChanges.Builder changes =
-                    TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
+                    TransactionChanges.newBuilder().setFormatVersion(FormatVersions.LATEST_TRANSACTION_CHANGES);
             TableWrite.Builder write = changes.addWritesBuilder().setTableId(table.id());
             // The files' keys are new, so the owner need not check them against any earlier row.
             write.getValidatedBuilder().setNextInlineRowId((1L << 62) - 1).setNextBulkRowId((3L << 61) - 1);
-            LongStream.range(firstIndex, endIndex)
-                    .forEach(index ->
-                            write.addFilesBuilder().setFile(describeFile(table, keyPrefix, index * ROWS_PER_FILE)));
+            // Files keep their id sets only as those of a clone do.
+            long nextRowId =
+                    snapshot.getState().getTableState(table.id()).getCounters().nextBulkId();
+            List<ObjectReference> setObjects = List.of();
+            for (long index = firstIndex; index < endIndex; index++) {
+                if ((index - firstIndex) % FILES_PER_SET_OBJECT == 0) {
+                    setObjects = Stream.generate(() -> describeObject(keyPrefix + UUID.randomUUID() + ".sets"))
+                            .limit(3)
+                            .toList();
+                }
+                nextRowId = Math.ceilDiv(nextRowId, Long.SIZE) * Long.SIZE + IDS.getFirstValue();
+                SegmentRecord.Builder file = write.addFilesBuilder()
+                        .setFile(describeFile(table, keyPrefix, index * ROWS_PER_FILE))
+                        .setStoredRowIds(IDS.toBuilder()
+                                .setObject(setObjects.get(0))
+                                .setOffset(index)
+                                .setFirstValue(nextRowId));
+                file.addMaskLayersBuilder()
+                        .setPositions(LARGE_LAYER.toBuilder()
+                                .setObject(setObjects.get(1))
+                                .setOffset(index));
+                file.addMaskLayersBuilder()
+                        .setPositions(SMALL_LAYER.toBuilder()
+                                .setObject(setObjects.get(2))
+                                .setOffset(index));
+                if (index % FILES_PER_RECENT_DELETE == 0) {
+                    file.setDeletedPositions(
+                            RowIdSet.createRange(index % ROWS_PER_FILE, 1).encodeSet());
+                }
+                nextRowId += IDS.getSpan();
+            }
+            write.getSourceCountersBuilder().setNextBulkRowId(nextRowId);
+
             database.commitMaintenance(changes.build());
         }
     }

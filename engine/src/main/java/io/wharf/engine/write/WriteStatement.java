@@ -1,8 +1,5 @@
 package io.wharf.engine.write;
 
-import io.wharf.table.Segment;
-import io.wharf.table.write.TableWriter;
-import io.wharf.optimizer.pruning.FileCoverage;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -25,6 +22,7 @@ import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.merge.SequenceCalls;
 import io.wharf.executor.point.PointWrite;
 import io.wharf.executor.point.SourceRows;
+import io.wharf.optimizer.pruning.FileCoverage;
 import io.wharf.optimizer.rewrite.SourceOrder;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
@@ -33,9 +31,11 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
+import io.wharf.table.Segment;
 import io.wharf.table.reference.KeptOrphans;
 import io.wharf.table.reference.ReferenceSnapshot;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.Map;
@@ -68,8 +68,8 @@ public final class WriteStatement {
     private boolean reported;
     private boolean headConfirmed;
 
-/** The rows that {@link #deleteCoveredFiles} has deleted in the current run. */
-private long coveredRowCount;
+    /** The rows that {@link #deleteCoveredFiles} has deleted in the current run. */
+    private long coveredRowCount;
 
     private @Nullable SnapshotChange snapshotChange;
     private @Nullable WharfException lastError;
@@ -471,8 +471,8 @@ private long coveredRowCount;
             snapshotChange = null;
         }
         reservation.resetUsage();
-coveredRowCount = 0;
-Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
+        coveredRowCount = 0;
+        Command command = plan.getCommand() instanceof Command.Explain explain ? explain.command() : plan.getCommand();
         Write write = CommandQueries.findWrite(command);
         Command.ChangeSchema schemaChange =
                 scope.planSchemaChange(command, workspace.getSnapshot().getCatalog());
@@ -519,8 +519,11 @@ Command command = plan.getCommand() instanceof Command.Explain explain ? explain
                             (Command.CopyFrom) command, plan.getQueries().getMainQuery(), changed));
         }
         boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
-Workspace target = runsBulkQuery && changedKeys == null && !mayReplaceOrphans ? deleteCoveredFiles(write, changed) : changed;
-DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace : target).getSnapshot();
+        Workspace target = runsBulkQuery && changedKeys == null && !mayReplaceOrphans
+                ? deleteCoveredFiles(write, changed)
+                : changed;
+        DatabaseSnapshot source =
+                (command instanceof Command.RewriteTable && target.equals(changed) ? workspace : target).getSnapshot();
         Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
         Optional<WriteSplitter.SplitWrite> split = runsBulkQuery
                         && changedKeys == null
@@ -554,7 +557,8 @@ DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace :
                 applier.applyBatch(changes);
             }
             Workspace written = applier.finishChanges();
-            setOutcome(WriteOutcome.createForRows(command, write, coveredRowCount + applier.getRowCount(), applier.getReturnedRows()));
+            setOutcome(WriteOutcome.createForRows(
+                    command, write, coveredRowCount + applier.getRowCount(), applier.getReturnedRows()));
             return written;
         } finally {
             reservation.finishRun();
@@ -562,19 +566,23 @@ DatabaseSnapshot source = (command instanceof Command.RewriteTable ? workspace :
     }
 
     /** Returns {@code workspace} without the rows of the files that {@code write} deletes entirely, which its query then skips. */
-private Workspace deleteCoveredFiles(Write write, Workspace workspace) {
-  List<Segment> files = FileCoverage.findDeletedFiles(write, scope.createContext(workspace.getSnapshot(), Map.of()));
-  if (files.isEmpty()) { return workspace; }
-  try (TableWriter writer = workspace.openWriter(write.table().id(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
-    for (Segment file : files) {
-      scope.getCancellation().throwIfCancelled();
-      coveredRowCount += writer.deleteSegment(file);
+    private Workspace deleteCoveredFiles(Write write, Workspace workspace) {
+        List<Segment> files =
+                FileCoverage.findDeletedFiles(write, scope.createContext(workspace.getSnapshot(), Map.of()));
+        if (files.isEmpty()) {
+            return workspace;
+        }
+        try (TableWriter writer =
+                workspace.openWriter(write.table().id(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            for (Segment file : files) {
+                scope.getCancellation().throwIfCancelled();
+                coveredRowCount += writer.deleteSegment(file);
+            }
+            return writer.finish();
+        }
     }
-    return writer.finish();
-  }
-}
 
-/** Returns {@code workspace} with the DDL of a statement that also writes rows, if it has any. */
+    /** Returns {@code workspace} with the DDL of a statement that also writes rows, if it has any. */
     Workspace applySchemaChange(Workspace workspace) {
         Command.ChangeSchema change = scope.planSchemaChange(
                 plan.getCommand(), workspace.getSnapshot().getCatalog());
@@ -671,8 +679,8 @@ private Workspace deleteCoveredFiles(Write write, Workspace workspace) {
         try {
             reservation.acquireBulkPermit(scope.getCancellation());
             WriteSplitter.Result result = parts.get();
-            setOutcome(
-                    WriteOutcome.createForRows(command, write, coveredRowCount + result.rowCount(), new ReturnedRows(write, List.of())));
+            setOutcome(WriteOutcome.createForRows(
+                    command, write, coveredRowCount + result.rowCount(), new ReturnedRows(write, List.of())));
             return result.workspace();
         } finally {
             reservation.finishRun();

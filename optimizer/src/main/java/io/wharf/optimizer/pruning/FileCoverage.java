@@ -9,8 +9,8 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.ColumnStatistics;
-import io.wharf.table.Segment;
 import io.wharf.table.DataFile;
+import io.wharf.table.Segment;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,13 +18,19 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the files whose column statistics prove that a DELETE takes every row. It understands only conditions that cannot fail: comparisons
  * of integer, date and time columns with constants, equality of strings, IN lists, AND and OR.
  */
 public final class FileCoverage {
     private static final Set<TypeKind> ORDERED_KINDS = Set.of(
-            TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.DATE, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+            TypeKind.SMALLINT,
+            TypeKind.INTEGER,
+            TypeKind.BIGINT,
+            TypeKind.DATE,
+            TypeKind.TIMESTAMP,
+            TypeKind.TIMESTAMPTZ);
     private static final Set<TypeKind> EQUATED_KINDS = Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BOOLEAN);
 
     private final Plan.TableScan scan;
@@ -46,11 +52,16 @@ public final class FileCoverage {
         while (input instanceof Plan.Filter filter) {
             input = filter.input();
         }
-        if (!(input instanceof Plan.TableScan scan) || !onlyDeletesRow(project, scan)) {
+        if (!(input instanceof Plan.TableScan scan)
+                || !onlyDeletesRow(project, scan)
+                || !scan.table()
+                        .equals(context.snapshot().getTable(scan.table().id()).getDefinition())) {
             return List.of();
         }
         List<Expression> conditions = new ArrayList<>();
-        for (Plan node = new ConstantFolder(context).foldPlan(project.input()); node instanceof Plan.Filter filter; node = filter.input()) {
+        for (Plan node = new ConstantFolder(context).foldPlan(project.input());
+                node instanceof Plan.Filter filter;
+                node = filter.input()) {
             conditions.add(filter.condition());
         }
         Expression condition = new Expression.And(conditions);
@@ -58,17 +69,25 @@ public final class FileCoverage {
         Predicate<DataFile> isCovered = new FileCoverage(scan, timeZone).tryCreateTest(condition);
         return isCovered == null
                 ? List.of()
-                : FilePruner.selectSegments(scan, condition, timeZone, context.snapshot().getTable(scan.table().id())).stream()
+                : FilePruner.selectSegments(
+                                scan,
+                                condition,
+                                timeZone,
+                                context.snapshot().getTable(scan.table().id()))
+                        .stream()
                         .filter(segment -> segment.data() instanceof DataFile file && isCovered.test(file))
                         .toList();
     }
 
     private static boolean onlyDeletesRow(Plan.Project project, Plan.TableScan scan) {
-        List<Expression> outputs = project.assignments().stream().map(Plan.Assignment::expression).toList();
+        List<Expression> outputs =
+                project.assignments().stream().map(Plan.Assignment::expression).toList();
         return outputs.get(Write.DELETED_ADDRESS_INDEX) instanceof Expression.Column address
                 && address.symbol().equals(scan.rowAddress())
                 && outputs.get(Write.INSERTS_ROW_INDEX).equals(Expressions.FALSE)
-                && outputs.stream().allMatch(output -> output instanceof Expression.Constant || output instanceof Expression.Column);
+                && outputs.stream()
+                        .allMatch(
+                                output -> output instanceof Expression.Constant || output instanceof Expression.Column);
     }
 
     /** Returns null if any part of {@code condition} is not understood. */
@@ -79,11 +98,16 @@ public final class FileCoverage {
             case Expression.Or or -> combineTests(or.operands(), false);
             case Expression.InList in ->
                 combineTests(
-                        in.items().stream().<Expression>map(item -> new Expression.Comparison(ComparisonOperator.EQUAL, in.operand(), item)).toList(),
+                        in.items().stream()
+                                .<Expression>map(
+                                        item -> new Expression.Comparison(ComparisonOperator.EQUAL, in.operand(), item))
+                                .toList(),
                         false);
             case Expression.Not(Expression.IsNull test) -> {
                 BoundedColumn column = BoundedColumn.findColumn(scan, test.operand());
-                yield column == null || !column.casts().isEmpty() ? null : file -> findStatisticsWithoutNulls(file, column) != null;
+                yield column == null || !column.casts().isEmpty()
+                        ? null
+                        : file -> findStatisticsWithoutNulls(file, column) != null;
             }
             default -> tryCreateRangeTest(ColumnComparison.findComparison(scan, condition));
         };
@@ -98,29 +122,41 @@ public final class FileCoverage {
             }
             tests.add(test);
         }
-        return file -> needsAll ? tests.stream().allMatch(test -> test.test(file)) : tests.stream().anyMatch(test -> test.test(file));
+        return file -> needsAll
+                ? tests.stream().allMatch(test -> test.test(file))
+                : tests.stream().anyMatch(test -> test.test(file));
     }
 
     /** The matching values are one interval, so all values match if both bounds do. */
     private @Nullable Predicate<DataFile> tryCreateRangeTest(@Nullable ColumnComparison comparison) {
-        if (comparison == null || !comparison.selectsRange() || !(comparison.value() instanceof Expression.Constant constant)) {
+        if (comparison == null
+                || !comparison.selectsRange()
+                || !(comparison.value() instanceof Expression.Constant constant)) {
             return null;
         }
         BoundedColumn column = BoundedColumn.findColumn(scan, comparison.operand());
         TypeKind kind = comparison.operand().type().kind();
         if (column == null
-                || !(ORDERED_KINDS.contains(kind) || (EQUATED_KINDS.contains(kind) && comparison.operator() == ComparisonOperator.EQUAL))
-                || column.casts().stream().anyMatch(cast -> !ORDERED_KINDS.contains(cast.operand().type().kind()) && !EQUATED_KINDS.contains(cast.operand().type().kind()))) {
+                || !(ORDERED_KINDS.contains(kind)
+                        || (EQUATED_KINDS.contains(kind) && comparison.operator() == ComparisonOperator.EQUAL))
+                || column.casts().stream()
+                        .anyMatch(cast -> !ORDERED_KINDS.contains(
+                                        cast.operand().type().kind())
+                                && !EQUATED_KINDS.contains(cast.operand().type().kind()))) {
             return null;
         }
         Object value = constant.value();
         Predicate<@Nullable Object> matchesBound = bound -> {
             Object converted = column.convertBound(bound, timeZone);
-            return converted != null && value != null && comparison.operator().acceptsOrder(Values.compareValues(converted, value));
+            return converted != null
+                    && value != null
+                    && comparison.operator().acceptsOrder(Values.compareValues(converted, value));
         };
         return file -> {
             ColumnStatistics statistics = findStatisticsWithoutNulls(file, column);
-            return statistics != null && matchesBound.test(statistics.lowerBound()) && matchesBound.test(statistics.upperBound());
+            return statistics != null
+                    && matchesBound.test(statistics.lowerBound())
+                    && matchesBound.test(statistics.upperBound());
         };
     }
 

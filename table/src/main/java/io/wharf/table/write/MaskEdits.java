@@ -1,10 +1,10 @@
 package io.wharf.table.write;
 
-import io.wharf.table.Segment;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.Segment;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.TableSegment;
@@ -76,15 +76,15 @@ final class MaskEdits {
     }
 
     /** Deletes the live rows of {@code segment}, which no edit has touched. */
-void deleteSegment(Segment segment) {
-  PagedMask.Editor editor = findEdit(segment.data().getFirstRowId()).editor;
-  int rowCount = segment.data().getRowCount();
-  for (int position = 0; position < rowCount; position += Long.SIZE) {
-    var _ = editor.setWordBits(position / Long.SIZE, -1L >>> Math.max(0, position + Long.SIZE - rowCount));
-  }
-}
+    void deleteSegment(Segment segment) {
+        PagedMask.Editor editor = findEdit(segment.data().getFirstRowId()).editor;
+        int rowCount = segment.data().getRowCount();
+        for (int position = 0; position < rowCount; position += Long.SIZE) {
+            var _ = editor.setWordBits(position / Long.SIZE, -1L >>> Math.max(0, position + Long.SIZE - rowCount));
+        }
+    }
 
-/** Returns whether an edit has deleted the row, which was live before the edits. */
+    /** Returns whether an edit has deleted the row, which was live before the edits. */
     boolean isDeleted(long address) {
         SegmentEdit edit = lastEdit;
         if (edit != null && (address < edit.firstAddress || address >= edit.endAddress)) {

@@ -1,6 +1,5 @@
 package io.wharf.table.write;
 
-import io.wharf.table.Segment;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.data.ColumnDefinition;
@@ -8,6 +7,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.index.IndexLayout;
@@ -128,14 +128,14 @@ public final class TableWriter implements AutoCloseable {
     }
 
     /** Deletes the live rows of {@code segment}, of which this statement has deleted none, without reading them. Returns their number. */
-public int deleteSegment(Segment segment) {
-  int rowCount = segment.data().getRowCount() - segment.deletions().getDeletedCount();
-  deletes.deleteSegment(segment);
-  rowCountChange -= rowCount;
-  return rowCount;
-}
+    public int deleteSegment(Segment segment) {
+        int rowCount = segment.data().getRowCount() - segment.deletions().getDeletedCount();
+        deletes.deleteSegment(segment);
+        rowCountChange -= rowCount;
+        return rowCount;
+    }
 
-/** Returns whether this statement has deleted the live row of the snapshot at {@code address}. */
+    /** Returns whether this statement has deleted the live row of the snapshot at {@code address}. */
     public boolean hasDeletedRow(long address) {
         return deletes.isDeleted(address);
     }
