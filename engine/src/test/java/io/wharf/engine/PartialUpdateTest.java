@@ -75,7 +75,7 @@ class PartialUpdateTest extends EngineTestBase {
         assertThat(cluster.countFetchedBytes() - fetchedBytes).isLessThan(60_000L);
         assertThat(listStoredColumnNames()).containsExactly("id", "revision");
         assertThat(local.query("SELECT revision, body = %s FROM documents d(n) WHERE n = 700".formatted(body)))
-                .containsExactly("1|t");
+                .containsExactly("1|true");
     }
 
     @Test

@@ -156,6 +156,8 @@ class ColdKeySearchTest {
         StoredIndex index = getPrimaryIndex();
         assertThat(index.countEntries()).isBetween(3000L, 4300L);
         assertThat(index.listUncoveredSegments(getTable(writer).getTree())).hasSizeBetween(FILE_COUNT, FILE_COUNT + 2);
+        // Each delete file is a layer of the masks, with a page of its own, until maintenance folds them.
+        writer.commitChanges(writer.prepareFold(TABLE_ID));
         ReadStatistics reads = measureSearch(updatedNumbers[0]);
         assertThat(reads.getRequestCount()).isBetween(3L, 14L);
         assertThat(reads.getFetchedBytes()).isLessThan(10_000);
