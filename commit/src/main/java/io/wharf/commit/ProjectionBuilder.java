@@ -54,16 +54,16 @@ public final class ProjectionBuilder implements AutoCloseable {
         this.committer = committer;
     }
 
-    /** Discards the content of the projection, and starts a build from the newest version. Returns false after a conflict. */
+    /** Starts a build from the newest version, in place of any unfinished one. Returns false after a conflict. */
     public boolean tryStartBuild() {
         return tryStartBuild(_ -> true);
     }
 
-    /** Commits one step, or waits briefly for another builder. Returns false if the projection is complete or dropped. */
+    /** Commits one step, or waits briefly for another builder. Returns false if the projection needs no build, or is dropped. */
     public boolean advanceBuild() {
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
             ProjectionMaintenance projection = findProjection(pin).orElse(null);
-            if (projection == null || projection.isComplete()) {
+            if (projection == null || !projection.needsBuild()) {
                 return false;
             }
             ProjectionBuild build = projection.getBuild();
@@ -71,7 +71,7 @@ public final class ProjectionBuilder implements AutoCloseable {
             if (pinnedBase != null) {
                 tryCommit(() -> projection.writeBuildStep(pinnedBase.getState(), order));
             } else if (build == null || isAbandoned(build)) {
-                var _ = tryStartBuild(newest -> !newest.isComplete() && Objects.equals(newest.getBuild(), build));
+                var _ = tryStartBuild(newest -> newest.needsBuild() && Objects.equals(newest.getBuild(), build));
             } else {
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
             }

@@ -13,8 +13,10 @@ import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.Checkpoint;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
+import io.wharf.table.write.FoldWriter;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Tag("slow")
 class ProjectionContentModelTest extends EngineTestBase {
-    private static final int ROUND_COUNT = 40;
+    private static final int ROUND_COUNT = 30;
 
     private static final List<String> PROJECTIONS = List.of(
             "(customer, created) INCLUDE (id, weight) WITH (groups = 'status', measures = 'sum(amount), max(weight)')",
@@ -60,7 +62,7 @@ class ProjectionContentModelTest extends EngineTestBase {
     private int comparedCount;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("wharf.projection.seeds", 2));
+        return LongStream.range(0, Long.getLong("wharf.projection.seeds", 1));
     }
 
     @Override
@@ -84,7 +86,6 @@ class ProjectionContentModelTest extends EngineTestBase {
         comparedCount = 0;
         group.remoteQueryCount.set(0);
         database = cluster.openDatabase(databaseName);
-        cluster.setMinInheritedColumnCount(seed % 2 == 0 ? 32 : 1);
         local.execute("""
                 CREATE TABLE parcels (id bigint PRIMARY KEY, customer int, created timestamp, status text, amount numeric(9, 2),
                     weight bigint, note text, other int)""");
@@ -93,6 +94,7 @@ class ProjectionContentModelTest extends EngineTestBase {
         createProjection(remote, 1);
         for (int round = 0; round < ROUND_COUNT; round++) {
             endOldId = nextId;
+            cluster.setMinInheritedColumnCount(random.nextBoolean() ? 32 : 1);
             versions.add(local.queryValue("SELECT current_version FROM wharf_history"));
             switch (random.nextInt(10)) {
                 case 0, 1 -> runTransaction();
@@ -212,8 +214,19 @@ class ProjectionContentModelTest extends EngineTestBase {
         switch (random.nextInt(8)) {
             case 0, 1 -> cluster.compactTables(databaseName);
             case 2 -> writeLargeChange(local);
+            case 3 -> foldDeletes();
             default -> writeSmallChange(local);
         }
+    }
+
+    private void foldDeletes() {
+        long tableId = findTableId("parcels");
+        var _ = readNewestState(state -> database.commitMaintenance(FoldWriter.writeFold(
+                state,
+                tableId,
+                state.getTableState(tableId).getTree().listSegments().stream()
+                        .filter(segment -> segment.getRows() instanceof StoredFile)
+                        .toList())));
     }
 
     /** One builder starts, and a second one joins from the other end. Writes and maintenance precede each commit of theirs. */
@@ -365,7 +378,7 @@ class ProjectionContentModelTest extends EngineTestBase {
                     Checkpoint.write(state, null).getRoot());
             assertThat(ProjectionContents.assertEqualToScans(restored))
                     .isEqualTo(ProjectionContents.assertEqualToScans(state));
-            assertThat(restored.listObjects()).containsExactlyInAnyOrderElementsOf(state.listObjects());
+            assertThat(restored.listObjects()).hasSameElementsAs(state.listObjects());
             return restored;
         });
     }

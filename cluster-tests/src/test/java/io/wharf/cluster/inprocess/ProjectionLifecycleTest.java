@@ -140,7 +140,7 @@ class ProjectionLifecycleTest extends InProcessCluster {
         node.store.injectAlways(
                 FaultyStore.Operation.WRITE,
                 SUFFIX,
-                request -> uploadCount.incrementAndGet() > 12
+                request -> uploadCount.incrementAndGet() > 2
                         ? FaultyStore.LOSE_REQUEST.interceptRequest(request)
                         : request.get());
         executeString(CREATE_SQL);

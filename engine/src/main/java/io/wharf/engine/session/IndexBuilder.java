@@ -91,7 +91,7 @@ final class IndexBuilder {
         }
     }
 
-    /** Replaces the runs of the selected indexes with ones that hold only the rows that are live now. Queries use the old runs of a B-tree until then. */
+    /** Replaces the runs of the selected indexes with ones that hold only the rows that are live now. Queries use the old ones until then. */
     void rebuildIndexes(long tableId, LongPredicate layoutIdFilter) {
         List<Long> layoutIds;
         try (PinnedSnapshot pin = session.database.acquireSnapshot(true)) {
@@ -112,14 +112,14 @@ final class IndexBuilder {
     }
 
     /** Returns once the projection is complete and has few runs, or if {@code layoutId} is not that of a projection. */
-    private void buildProjection(long tableId, long layoutId, boolean discardsContent) {
+    private void buildProjection(long tableId, long layoutId, boolean restartsBuild) {
         try (ProjectionBuilder builder = new ProjectionBuilder(
                 database,
                 tableId,
                 layoutId,
                 IndexMaintenance.BuildOrder.OLDEST_FIRST,
                 step -> database.commitRewrite(step.get()))) {
-            while (discardsContent && !builder.tryStartBuild()) {
+            while (restartsBuild && !builder.tryStartBuild()) {
                 session.activeStatement.checkPhase();
             }
             while (builder.advanceBuild() || builder.advanceMerge(MAX_UNMERGED_RUN_COUNT)) {

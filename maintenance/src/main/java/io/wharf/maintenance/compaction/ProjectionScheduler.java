@@ -11,10 +11,13 @@ import io.wharf.maintenance.compaction.DatabaseCompactor.TaskKind;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.projection.run.RunMergePolicy;
 import io.wharf.table.projection.state.ProjectionMaintenance;
+import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -29,6 +32,9 @@ import java.util.stream.Collectors;
  */
 final class ProjectionScheduler {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(20);
 
     /** Fewer pending rows of an idle table cost a node's first query less than another stored run. */
     private static final long MIN_IDLE_PENDING_BYTES = 128 << 10;
@@ -47,6 +53,9 @@ final class ProjectionScheduler {
         long commitStep(TaskKey key, Supplier<TransactionChanges> writer);
     }
 
+    private record BuildProgress(long readRowCount, long sinceNanos) {}
+
+    private final Map<Long, BuildProgress> buildProgressByLayoutId = new HashMap<>();
     private final Database database;
     private final long tableId;
     private final Ticker ticker;
@@ -83,7 +92,7 @@ final class ProjectionScheduler {
             if (needsRefresh.test(projection)) {
                 startRefresh(projection.getLayoutId(), needsRefresh, tasks);
             }
-            if (!projection.isComplete()) {
+            if (projection.needsBuild() && isBuildDue(projection)) {
                 startBuild(projection.getLayoutId(), tasks);
             }
             Set<Long> busyRunIds = projection.listRunIds().stream()
@@ -92,7 +101,25 @@ final class ProjectionScheduler {
             hasBusyRuns |= !busyRunIds.isEmpty();
             projection.chooseMerge(busyRunIds).ifPresent(merge -> startMerge(projection.getLayoutId(), merge, tasks));
         }
-        return isLarge || hasBusyRuns;
+        buildProgressByLayoutId
+                .keySet()
+                .retainAll(projections.stream()
+                        .filter(ProjectionMaintenance::needsBuild)
+                        .map(ProjectionMaintenance::getLayoutId)
+                        .toList());
+        return isLarge || hasBusyRuns || !buildProgressByLayoutId.isEmpty();
+    }
+
+    /** The session that created the projection builds it too, so maintenance joins only a long build, and takes over one that stalls. */
+    private boolean isBuildDue(ProjectionMaintenance projection) {
+        ProjectionBuild build = projection.getBuild();
+        BuildProgress current = new BuildProgress(build == null ? -1 : build.getReadRowCount(), ticker.read());
+        BuildProgress progress = buildProgressByLayoutId.merge(
+                projection.getLayoutId(),
+                current,
+                (old, _) -> old.readRowCount == current.readRowCount ? old : current);
+        return !projection.hasFewRemainingSteps()
+                || ticker.read() - progress.sinceNanos > (build == null ? START_TIMEOUT : STALL_TIMEOUT).toNanos();
     }
 
     private void startRefresh(long layoutId, Predicate<ProjectionMaintenance> needsRefresh, Tasks tasks) {

@@ -99,7 +99,8 @@ public final class ChangeValidator {
             }
             TableState table = altered.getTableState(write.getTableId());
             if (!table.getProjections().isEmpty()) {
-                ProjectionWrites.checkDelta(table, write, new CommittedDeletes(state.getStorage(), write).countRows());
+                ProjectionWrites.checkDelta(
+                        state.getStorage(), table, write, new CommittedDeletes(state.getStorage(), write).countRows());
             }
         }
         for (Rewrite rewrite : changes.getRewritesList()) {

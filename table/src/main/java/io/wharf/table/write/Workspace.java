@@ -505,7 +505,6 @@ public final class Workspace {
                         ? SegmentTree.EMPTY
                         : base.getTableState(tableId).getTree(),
                 table,
-                staged.deletes(),
                 !staged.sourceVersions().isEmpty()
                         && table.listSegments(RowIdSpace.STAGED).stream()
                                 .anyMatch(segment -> segment.getLiveRowCount() > 0

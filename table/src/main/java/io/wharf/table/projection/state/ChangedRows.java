@@ -28,11 +28,11 @@ record ChangedRows(SegmentTree tree, TableSegment segment, boolean isAdded, int 
         return new ChangedRows(tree, segment, isAdded, positions.length, () -> positions);
     }
 
-    static ChangedRows addLiveRows(SegmentTree tree, TableSegment segment) {
+    static ChangedRows selectLiveRows(SegmentTree tree, TableSegment segment, boolean isAdded) {
         return new ChangedRows(
                 tree,
                 segment,
-                true,
+                isAdded,
                 segment.getLiveRowCount(),
                 () -> segment.streamLivePositions(0, segment.getRowCount()).toArray());
     }

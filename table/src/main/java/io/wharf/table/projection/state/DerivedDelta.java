@@ -15,14 +15,12 @@ import java.util.stream.IntStream;
  *
  * @param stored has the uploaded and the shared runs, with their row counts
  * @param inline the other rows, with {@code columns}
- * @param deletes see {@link StagedWrite#deletes}
  */
 record DerivedDelta(
         List<ProjectionLayout> layouts,
         List<ColumnDefinition> columns,
         SegmentTree base,
         SegmentTree view,
-        Object deletes,
         ProjectionDelta stored,
         InlineRows inline) {
     /** Returns the delta between two equal versions of {@code table}. */
@@ -33,17 +31,16 @@ record DerivedDelta(
                 ProjectionWrites.listInputColumns(table.getDefinition(), layouts),
                 SegmentTree.EMPTY,
                 SegmentTree.EMPTY,
-                new Object(),
                 ProjectionDelta.getDefaultInstance(),
                 InlineRows.EMPTY);
     }
 
-    DerivedDelta withTrees(SegmentTree newBase, SegmentTree newView, Object newDeletes) {
-        return new DerivedDelta(layouts, columns, newBase, newView, newDeletes, stored, inline);
+    DerivedDelta withTrees(SegmentTree newBase, SegmentTree newView) {
+        return new DerivedDelta(layouts, columns, newBase, newView, stored, inline);
     }
 
     DerivedDelta withContent(ProjectionDelta newStored, InlineRows newInline) {
-        return new DerivedDelta(layouts, columns, base, view, deletes, newStored, newInline);
+        return new DerivedDelta(layouts, columns, base, view, newStored, newInline);
     }
 
     RunUploader createUploader(UploadScope scope) {

@@ -12,7 +12,6 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionRunRecord;
 import io.wharf.table.state.DatabaseState;
-import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,7 @@ public final class ProjectionAccess {
     /**
      * The size of a projection, and the progress of its build.
      *
-     * @param builtFraction the share of the table's rows that the build has read, or 1 if {@code isComplete}
+     * @param builtFraction the share of the table's rows that the build has read, or 1 if none is due. A complete projection may be being rebuilt
      */
     public record Status(
             boolean isComplete,
@@ -57,7 +56,7 @@ public final class ProjectionAccess {
             return Optional.empty();
         }
         TableStorage storage = ((DatabaseState) snapshot).getStorage();
-        List<ProjectionRun> runs = new ArrayList<>(projection.runs().getRuns());
+        List<ProjectionRun> runs = new ArrayList<>(projection.listVisibleRuns());
         if (state.getTree() != projections.getAnchor()) {
             Optional<InlineRows> uncommitted = readDifference(storage, state, projection.layout());
             if (uncommitted.isEmpty()) {
@@ -72,15 +71,11 @@ public final class ProjectionAccess {
     /** Returns the rows of {@code table} minus those of its anchor, or empty if they are too many. */
     private static Optional<InlineRows> readDifference(
             TableStorage storage, TableState table, ProjectionLayout layout) {
-        TreeDifferences differences = new TreeDifferences(table);
-        SegmentTree anchor = table.getProjections().getAnchor();
-        if (differences.estimateRowCount(anchor, table.getTree()) > MAX_UNCOMMITTED_ROW_COUNT) {
-            return Optional.empty();
-        }
-        List<ChangedRows> changes = differences.listChanges(anchor, table.getTree());
-        return ChangedRows.estimateSizeBytes(changes, layout.getInputColumns()) > MAX_UNCOMMITTED_BYTES
-                ? Optional.empty()
-                : Optional.of(InlineRows.readRows(storage, table, layout.getInputColumns(), changes));
+        return TreeDifferences.findChanges(
+                        table, table.getProjections().getAnchor(), table.getTree(), MAX_UNCOMMITTED_ROW_COUNT)
+                .filter(changes -> ChangedRows.countRows(changes) <= MAX_UNCOMMITTED_ROW_COUNT
+                        && ChangedRows.estimateSizeBytes(changes, layout.getInputColumns()) <= MAX_UNCOMMITTED_BYTES)
+                .map(changes -> InlineRows.readRows(storage, table, layout.getInputColumns(), changes));
     }
 
     /** {@code layout} is one of {@code table}. It reads no storage. */
@@ -92,7 +87,7 @@ public final class ProjectionAccess {
         double builtFraction = build == null ? 0 : (double) build.getReadRowCount() / build.getRowCount();
         return new Status(
                 projection.isComplete(),
-                projection.isComplete() ? 1 : builtFraction,
+                projection.needsBuild() ? builtFraction : 1,
                 runs.size(),
                 runs.stream().mapToLong(RunRecords::countEntries).sum(),
                 StoredRuns.listObjects(runs).stream()

@@ -1,6 +1,8 @@
 package io.wharf.table.projection.state;
 
+import com.google.common.collect.Lists;
 import io.wharf.common.FormatFeature;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
@@ -8,6 +10,7 @@ import io.wharf.table.TableStorage;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.partial.RowResolver;
+import io.wharf.table.projection.run.StoredRun;
 import io.wharf.table.proto.ProjectionDelta;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.state.MemoryChunk;
@@ -36,7 +39,7 @@ public final class ProjectionDeltas {
     private static final long MAX_INLINE_BYTES = 8 << 20;
 
     /** Bounds the positions that a correction holds in memory. */
-    private static final long MAX_COMPARED_ROW_COUNT = 1 << 24;
+    private static final long MAX_CORRECTED_POSITION_COUNT = MemoryPool.HEAP.getHeapBytes() / 100;
 
     private final Map<Long, DerivedDelta> deltasByTableId = new HashMap<>(0);
 
@@ -91,14 +94,14 @@ public final class ProjectionDeltas {
                 RowIdSpace.STAGED.firstId, before.view().getCounters().nextStagedId())) {
             view = view.removeSegment(segment);
         }
-        for (TableSegment segment : listStagedFiles(earlier.view())) {
+        for (TableSegment segment : earlier.view().listSegments(RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId)) {
             view = view.putSegment(segment);
         }
         RunUploader uploader = earlier.createUploader(before.scope());
         ProjectionDelta sum = uploader.mergeUploads(uploader.sumUploads(
                 Stream.concat(Stream.of(earlier.stored()), parts.stream()).toList()));
         return after.withProjections(projections.withStagedDelta(
-                earlier.withContent(sum, earlier.inline()).withTrees(before.committed(), view, new Object())));
+                earlier.withContent(sum, earlier.inline()).withTrees(before.committed(), view)));
     }
 
     /** Returns {@code target}, which shares the files of {@code source}, with the runs of {@code source} if those serve all its projections. */
@@ -119,7 +122,7 @@ public final class ProjectionDeltas {
             long layoutId = projection.layout().getId();
             shared.addSharedBuilder()
                     .setLayoutId(layoutId)
-                    .addAllRuns(projection.runs().getRecords());
+                    .addAllRuns(Lists.transform(projection.listVisibleRuns(), StoredRun::getRecord));
             shared.addUploadsBuilder()
                     .setLayoutId(layoutId)
                     .addAllRuns(ProjectionMaintenance.writePendingRows(
@@ -127,7 +130,7 @@ public final class ProjectionDeltas {
         }
         return target.withProjections(target.getProjections()
                 .withStagedDelta(empty.withContent(shared.build(), InlineRows.EMPTY)
-                        .withTrees(SegmentTree.EMPTY, projections.getAnchor(), new Object())));
+                        .withTrees(SegmentTree.EMPTY, projections.getAnchor())));
     }
 
     /** Returns null if it would have to read many rows of shared files, since the time of a clone must not depend on its size. */
@@ -140,7 +143,14 @@ public final class ProjectionDeltas {
         Optional<List<ChangedRows>> corrections = previous != null
                         && previous.hasSameLayouts(start)
                         && (staged.sharesFiles() || previous.stored().getSharedCount() == 0)
-                ? findCorrections(previous, staged, view).filter(rows -> ChangedRows.countRows(rows) < rowCount)
+                ? TreeDifferences.findCorrections(
+                                staged.view(),
+                                previous.base(),
+                                previous.view(),
+                                staged.committed(),
+                                view,
+                                MAX_CORRECTED_POSITION_COUNT)
+                        .filter(rows -> ChangedRows.countRows(rows) < rowCount)
                 : Optional.empty();
         if (corrections.isPresent()) {
             start = Objects.requireNonNull(previous);
@@ -148,24 +158,7 @@ public final class ProjectionDeltas {
                 && rowCount > staged.scope().storage().getOptions().fileRowCount()) {
             return null;
         }
-        return addChanges(staged, start, corrections.orElse(changes))
-                .withTrees(staged.committed(), view, staged.deletes());
-    }
-
-    /** Returns empty if they do not fit in memory. */
-    @SuppressWarnings("ReferenceEquality")
-    private static Optional<List<ChangedRows>> findCorrections(
-            DerivedDelta previous, StagedWrite staged, SegmentTree view) {
-        if (previous.deletes() == staged.deletes()
-                && listStagedFiles(previous.view()).equals(listStagedFiles(view))) {
-            return Optional.of(List.of());
-        }
-        TreeDifferences differences = new TreeDifferences(staged.view());
-        return differences.estimateRowCount(previous.view(), view)
-                                + differences.estimateRowCount(previous.base(), staged.committed())
-                        > MAX_COMPARED_ROW_COUNT
-                ? Optional.empty()
-                : Optional.of(differences.listCorrections(previous.base(), previous.view(), staged.committed(), view));
+        return addChanges(staged, start, corrections.orElse(changes)).withTrees(staged.committed(), view);
     }
 
     private DerivedDelta addChanges(StagedWrite staged, DerivedDelta delta, List<ChangedRows> changes) {
@@ -181,7 +174,11 @@ public final class ProjectionDeltas {
         sizeBytes += ChangedRows.estimateSizeBytes(changes, delta.columns());
         TableStorage storage = staged.scope().storage();
         int inlineRowLimit = storage.getOptions().inlineRowLimit();
-        if (sizeBytes <= MAX_INLINE_BYTES
+        // A large correction takes long anyway, and must leave the inline capacity to the round under the reservation.
+        boolean isLargeCorrection =
+                delta.stored().getUploadsCount() > 0 && ChangedRows.countRows(changes) > inlineRowLimit;
+        if (!isLargeCorrection
+                && sizeBytes <= MAX_INLINE_BYTES
                 && delta.inline().countRows() + ChangedRows.countRows(changes)
                         <= (long) INLINE_ROW_FACTOR * inlineRowLimit) {
             List<RowBatch> cached = new ArrayList<>();
@@ -196,10 +193,6 @@ public final class ProjectionDeltas {
         ProjectionDelta uploaded = uploader.uploadRows(changes, delta.inline());
         return delta.withContent(
                 uploader.mergeUploads(uploader.sumUploads(List.of(delta.stored(), uploaded))), InlineRows.EMPTY);
-    }
-
-    private static List<TableSegment> listStagedFiles(SegmentTree view) {
-        return view.listSegments(RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId);
     }
 
     /** Returns the rows of {@link TableWrite#getPartialRows}. The other rows of the uncommitted chunk are inline. */

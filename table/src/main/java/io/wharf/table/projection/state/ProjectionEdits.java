@@ -1,12 +1,17 @@
 package io.wharf.table.projection.state;
 
 import io.wharf.table.projection.run.RunRecords;
+import io.wharf.table.projection.state.StoredProjection.RunRole;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionEdit;
+import io.wharf.table.proto.ProjectionMergeStep;
+import io.wharf.table.proto.ProjectionRunRecord;
 import io.wharf.table.state.TableState;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks and applies a {@link ProjectionEdit}, without I/O. Its commit has the table's definition version as a precondition. */
@@ -20,12 +25,11 @@ public final class ProjectionEdits {
                 && switch (edit.getKindCase()) {
                     case REFRESH ->
                         edit.getRefresh().getFirstNumber()
-                                == projection.pending().getFirstNumber();
+                                        == projection.pending().getFirstNumber()
+                                && edit.getRefresh().getEndNumber() <= projection.getRefreshLimit();
                     case BUILD_START -> edit.getBuildStart().getEditCount() == projection.editCount();
                     case BUILD_STEP -> projection.build() != null && isAtEnd(edit.getBuildStep(), projection.build());
-                    case MERGE_STEP ->
-                        RunRecords.applyStep(projection.runs().getRecords(), edit.getMergeStep())
-                                .isPresent();
+                    case MERGE_STEP -> canMerge(projection, edit.getMergeStep());
                     case KIND_NOT_SET -> false;
                 };
     }
@@ -51,39 +55,73 @@ public final class ProjectionEdits {
                 && (step.getFirstRowId() == build.getFirstRowId() || step.getEndRowId() == build.getEndRowId());
     }
 
+    private static boolean canMerge(StoredProjection projection, ProjectionMergeStep step) {
+        Set<RunRole> roles = step.getInputsList().stream()
+                .map(input -> projection.findRole(input.getId()))
+                .collect(Collectors.toSet());
+        return roles.size() == 1
+                && !roles.contains(RunRole.REPLACED)
+                && RunRecords.applyStep(projection.runs().getRecords(), step).isPresent();
+    }
+
     private static StoredProjection applyEdit(StoredProjection projection, ProjectionEdit edit) {
         StoredRuns runs = projection.runs();
-        PendingList pending = projection.pending();
+        ProjectionBuild build = projection.build();
         return switch (edit.getKindCase()) {
-            case REFRESH -> {
-                projection.pendingRuns().releaseBefore(pending.getFirstNumber());
-                yield projection.withContent(
-                        runs.addRuns(edit.getRunsList()),
-                        pending.removePrefix(edit.getRefresh().getEndNumber()));
-            }
-            case BUILD_START -> {
-                ProjectionEdit.BuildStart start = edit.getBuildStart();
-                yield projection
+            case REFRESH -> applyRefresh(projection, edit);
+            case BUILD_START ->
+                projection
                         .withContent(
-                                runs.removeRuns(start.getRunIdsList()),
-                                pending.removePrefix(start.getEndPendingNumber()))
-                        .withBuild(start.getBuild());
-            }
+                                build == null ? runs : runs.removeRuns(build.getBuiltRunIdsList()),
+                                projection.pending())
+                        .withBuild(edit.getBuildStart().getBuild());
             case BUILD_STEP ->
                 projection
-                        .withContent(runs.addRuns(edit.getRunsList()), pending)
-                        .withBuild(removeRange(Objects.requireNonNull(projection.build()), edit.getBuildStep()));
-            case MERGE_STEP -> projection.withContent(runs.applyStep(edit.getMergeStep()), pending);
+                        .withContent(runs.addRuns(edit.getRunsList()), projection.pending())
+                        .withBuild(removeRange(Objects.requireNonNull(build), edit.getBuildStep())
+                                .addAllBuiltRunIds(listRunIds(edit))
+                                .build());
+            case MERGE_STEP -> applyMergeStep(projection, edit.getMergeStep());
             case KIND_NOT_SET -> throw new IllegalArgumentException("a projection edit has no kind");
         };
     }
 
-    private static ProjectionBuild removeRange(ProjectionBuild build, ProjectionBuild step) {
+    private static StoredProjection applyRefresh(StoredProjection projection, ProjectionEdit edit) {
+        projection.pendingRuns().releaseBefore(projection.pending().getFirstNumber());
+        StoredProjection refreshed = projection.withContent(
+                projection.runs().addRuns(edit.getRunsList()),
+                projection.pending().removePrefix(edit.getRefresh().getEndNumber()));
+        return projection.hasReplacedPendingRows()
+                ? refreshed.withBuild(Objects.requireNonNull(projection.build()).toBuilder()
+                        .addAllReplacedRunIds(listRunIds(edit))
+                        .build())
+                : refreshed;
+    }
+
+    private static StoredProjection applyMergeStep(StoredProjection projection, ProjectionMergeStep step) {
+        StoredProjection merged = projection.withContent(projection.runs().applyStep(step), projection.pending());
+        if (projection.findRole(step.getInputs(0).getId()) != RunRole.BUILT) {
+            return merged;
+        }
+        ProjectionBuild.Builder build =
+                Objects.requireNonNull(projection.build()).toBuilder().clearBuiltRunIds();
+        merged.runs().getRecords().stream()
+                .map(ProjectionRunRecord::getId)
+                .filter(runId -> runId == step.getOutputId() || projection.findRole(runId) == RunRole.BUILT)
+                .sorted()
+                .forEach(build::addBuiltRunIds);
+        return merged.withBuild(build.build());
+    }
+
+    private static List<Long> listRunIds(ProjectionEdit edit) {
+        return edit.getRunsList().stream().map(ProjectionRunRecord::getId).toList();
+    }
+
+    private static ProjectionBuild.Builder removeRange(ProjectionBuild build, ProjectionBuild step) {
         ProjectionBuild.Builder remaining =
                 build.toBuilder().setReadRowCount(build.getReadRowCount() + step.getReadRowCount());
-        return (step.getFirstRowId() == build.getFirstRowId()
-                        ? remaining.setFirstRowId(step.getEndRowId())
-                        : remaining.setEndRowId(step.getFirstRowId()))
-                .build();
+        return step.getFirstRowId() == build.getFirstRowId()
+                ? remaining.setFirstRowId(step.getEndRowId())
+                : remaining.setEndRowId(step.getFirstRowId());
     }
 }

@@ -9,6 +9,7 @@ import io.wharf.table.projection.ProjectionShape;
 import io.wharf.table.projection.run.RunMergePolicy;
 import io.wharf.table.projection.run.RunMerger;
 import io.wharf.table.projection.run.RunWriter;
+import io.wharf.table.projection.state.StoredProjection.RunRole;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.ProjectionPart;
@@ -22,10 +23,12 @@ import io.wharf.table.write.Changes;
 import io.wharf.table.write.UploadScope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +42,8 @@ public final class ProjectionMaintenance {
     /** Bounds the work that a restart discards. */
     private static final int BUILD_FILES_PER_THREAD = 4;
 
-    /** No query reads an incomplete projection, so its merges wait for many inputs, which rewrites an entry less often. */
-    private static final int MAX_INCOMPLETE_RUN_COUNT = 64;
+    /** No query reads the runs of an unfinished build, so their merges wait for many inputs, which rewrites an entry less often. */
+    private static final int MAX_BUILT_RUN_COUNT = 64;
 
     private final DatabaseState state;
     private final TableState table;
@@ -72,13 +75,20 @@ public final class ProjectionMaintenance {
         return projection.layout().getId();
     }
 
-    public boolean isComplete() {
-        return projection.isComplete();
+    /** Returns whether the projection is incomplete, or is being rebuilt. */
+    public boolean needsBuild() {
+        return projection.needsBuild();
     }
 
-    /** Returns null if the projection is complete, or if its build has not started. */
+    /** Returns the build that has started and not ended, or null. */
     public @Nullable ProjectionBuild getBuild() {
         return projection.build();
+    }
+
+    /** Returns whether a second builder would mostly repeat the steps of the first. */
+    public boolean hasFewRemainingSteps() {
+        ProjectionBuild build = projection.build();
+        return build == null || build.getRowCount() - build.getReadRowCount() <= 2 * getStepRowCount();
     }
 
     public long getPendingBytes() {
@@ -101,7 +111,8 @@ public final class ProjectionMaintenance {
     public TransactionChanges writeRefresh() {
         PendingList pending = projection.pending();
         long groupEnd = pending.findGroupEnd(PendingList.getGroupWeight(state.getStorage()), MAX_REFRESHED_GROUP_COUNT);
-        long endNumber = groupEnd > pending.getFirstNumber() ? groupEnd : pending.getEndNumber();
+        long endNumber =
+                Math.min(projection.getRefreshLimit(), groupEnd > pending.getFirstNumber() ? groupEnd : Long.MAX_VALUE);
         ProjectionEdit.Builder edit =
                 ProjectionEdit.newBuilder().addAllRuns(writePendingRows(state.getUploadScope(), projection, endNumber));
         edit.getRefreshBuilder().setFirstNumber(pending.getFirstNumber()).setEndNumber(endNumber);
@@ -124,10 +135,16 @@ public final class ProjectionMaintenance {
 
     /** See {@link RunMergePolicy#chooseMerge}. */
     public Optional<RunMergePolicy.Merge> chooseMerge(Set<Long> busyRunIds) {
-        List<ProjectionRunRecord> runs = projection.runs().getRecords();
-        return projection.isComplete() || runs.size() - busyRunIds.size() >= MAX_INCOMPLETE_RUN_COUNT
-                ? RunMergePolicy.chooseMerge(runs, busyRunIds)
-                : Optional.empty();
+        Map<RunRole, List<ProjectionRunRecord>> runsByRole = projection.runs().getRecords().stream()
+                .collect(Collectors.groupingBy(run -> projection.findRole(run.getId())));
+        List<ProjectionRunRecord> built = runsByRole.getOrDefault(RunRole.BUILT, List.of());
+        return RunMergePolicy.chooseMerge(runsByRole.getOrDefault(RunRole.KEPT, List.of()), busyRunIds)
+                .or(() -> built.stream()
+                                        .filter(run -> !busyRunIds.contains(run.getId()))
+                                        .count()
+                                >= MAX_BUILT_RUN_COUNT
+                        ? RunMergePolicy.chooseMerge(built, busyRunIds)
+                        : Optional.empty());
     }
 
     /** Returns the task that uploads the next step of {@code merge}, or empty if the merge has ended or another one has taken an input. */
@@ -160,14 +177,16 @@ public final class ProjectionMaintenance {
                 .setMergeStep(RunMerger.finishStep(state.getUploadScope(), shape, plan, parts, _ -> {})));
     }
 
-    /** Returns the commit that replaces the present content with a build from the present version. */
+    /** Returns the commit that starts a build from the present version. The present content serves queries until its end. */
     public TransactionChanges createBuildStart() {
         ProjectionEdit.Builder edit = ProjectionEdit.newBuilder();
         edit.getBuildStartBuilder()
                 .setEditCount(projection.editCount())
-                .addAllRunIds(listRunIds())
-                .setEndPendingNumber(projection.pending().getEndNumber())
                 .getBuildBuilder()
+                .addAllReplacedRunIds(projection.listVisibleRuns().stream()
+                        .map(run -> run.getRecord().getId())
+                        .toList())
+                .setReplacedEndNumber(projection.pending().getEndNumber())
                 .setBaseVersion(state.getVersion())
                 .setEndRowId(table.getRowCount() == 0 ? 0 : RowIdSpace.STAGED.firstId)
                 .setRowCount(table.getRowCount());
@@ -197,12 +216,10 @@ public final class ProjectionMaintenance {
 
     /** Narrows the range of {@code step} to a bounded number of rows, and returns the live ones. */
     private List<ChangedRows> selectRows(SegmentTree tree, BuildOrder order, ProjectionBuild.Builder step) {
-        TableStorage.Options options = state.getStorage().getOptions();
-        long maxRowCount = (long) BUILD_FILES_PER_THREAD * options.workerThreadCount() * options.fileRowCount();
         List<TableSegment> segments = tree.listSegments(step.getFirstRowId(), step.getEndRowId());
         List<ChangedRows> rows = new ArrayList<>();
         for (TableSegment segment : order == BuildOrder.OLDEST_FIRST ? segments : segments.reversed()) {
-            if (step.getReadRowCount() >= maxRowCount) {
+            if (step.getReadRowCount() >= getStepRowCount()) {
                 var _ = order == BuildOrder.OLDEST_FIRST
                         ? step.setEndRowId(segment.getFirstRowId())
                         : step.setFirstRowId(segment.getEndRowId());
@@ -215,10 +232,15 @@ public final class ProjectionMaintenance {
         return rows;
     }
 
+    private long getStepRowCount() {
+        TableStorage.Options options = state.getStorage().getOptions();
+        return (long) BUILD_FILES_PER_THREAD * options.workerThreadCount() * options.fileRowCount();
+    }
+
     /** Nodes may divide the unflushed rows of one version differently, so a range can end inside a segment. */
     private static ChangedRows selectRange(SegmentTree tree, TableSegment segment, long firstRowId, long endRowId) {
         if (firstRowId <= segment.getFirstRowId() && segment.getEndRowId() <= endRowId) {
-            return ChangedRows.addLiveRows(tree, segment);
+            return ChangedRows.selectLiveRows(tree, segment, true);
         }
         RowIds rowIds = segment.getRows().getRowIds();
         IntStream positions = segment.streamLivePositions(rowIds.getRank(firstRowId), rowIds.getRank(endRowId));

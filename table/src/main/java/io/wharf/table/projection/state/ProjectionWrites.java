@@ -8,8 +8,8 @@ import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.ColumnLists;
+import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowBatchEncoding;
-import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.PendingRows;
@@ -18,6 +18,7 @@ import io.wharf.table.proto.ProjectionRunRecord;
 import io.wharf.table.proto.ProjectionRuns;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
+import io.wharf.table.state.SegmentSetEncoding;
 import io.wharf.table.state.TableState;
 import java.util.BitSet;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class ProjectionWrites {
     private ProjectionWrites() {}
 
     /** Throws XX000 unless the delta of {@code write} accounts for its new rows and for {@code deletedRowCount} rows, in each projection. */
-    public static void checkDelta(TableState table, TableWrite write, long deletedRowCount) {
+    public static void checkDelta(TableStorage storage, TableState table, TableWrite write, long deletedRowCount) {
         ProjectionDelta delta = write.getProjectionDelta();
         if (delta.getDiscardsContent()) {
             return;
@@ -36,7 +37,7 @@ public final class ProjectionWrites {
         long insertedRowCount = countRows(write.getPartialRows().getRows());
         for (SegmentRecord file : write.getFilesList()) {
             insertedRowCount += file.getFile().getRowCount()
-                    - RowIdSet.decodeSet(file.getDeletedPositions()).size();
+                    - SegmentSetEncoding.decodeMask(storage, file, 0).getDeletedCount();
         }
         long addedRowCount = delta.getUploadedAddedRowCount() + countRows(delta.getAddedRows());
         long removedRowCount = delta.getUploadedRemovedRowCount() + countRows(delta.getRemovedRows());

@@ -27,6 +27,9 @@ record RunUploader(UploadScope scope, List<ProjectionLayout> layouts, List<Colum
     /** Each run of a commit costs every query a read until maintenance has merged it. */
     private static final int MAX_COMMIT_RUN_COUNT = 3;
 
+    /** A writer sorts the rows of about this many files in memory. */
+    private static final long MAX_TASK_FILE_COUNT = 4;
+
     /** The rows from which one thread writes one run for each layout. */
     private record Task(List<ChangedRows> changes, InlineRows inline) {}
 
@@ -83,11 +86,13 @@ record RunUploader(UploadScope scope, List<ProjectionLayout> layouts, List<Colum
         return outputs;
     }
 
-    /** A task has at most about two files' rows, and a large write has one for each thread. */
+    /** A large write has a task for each thread, and a very large one has more. */
     private List<Task> divideRows(List<ChangedRows> changes, InlineRows inline) {
         int fileRowCount = scope.storage().getOptions().fileRowCount();
-        long taskRowCount =
-                Math.clamp(ChangedRows.countRows(changes) / getThreadCount(), fileRowCount / 8, fileRowCount);
+        long taskRowCount = Math.clamp(
+                ChangedRows.countRows(changes) / getThreadCount(),
+                fileRowCount / 8,
+                MAX_TASK_FILE_COUNT * fileRowCount);
         List<Task> tasks = new ArrayList<>(List.of(new Task(new ArrayList<>(), inline)));
         long rowCount = 0;
         for (ChangedRows rows : changes) {

@@ -11,11 +11,9 @@ import io.wharf.table.write.UploadScope;
  *
  * @param scope has a version that stays pinned until the commit
  * @param committed the committed segments on which {@code view} is based. It is empty if the transaction replaces all rows
- * @param deletes identifies the deleted committed rows: two writes with the same object delete the same rows
  * @param sharesFiles whether a file with live rows is shared with another table, or with a past version
  */
-public record StagedWrite(
-        UploadScope scope, SegmentTree committed, TableState view, Object deletes, boolean sharesFiles) {
+public record StagedWrite(UploadScope scope, SegmentTree committed, TableState view, boolean sharesFiles) {
     /** Returns the segments of the view, without the uncommitted chunk, whose rows travel in the commit itself. */
     SegmentTree removeInlineRows() {
         TableSegment chunk = view.findLastChunk(RowIdSpace.STAGED);

@@ -1,5 +1,8 @@
 package io.wharf.table.projection.state;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.state.SegmentTree;
@@ -14,15 +17,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
-/** Finds the rows in which versions of {@code table} differ, given their segments. It reads no values. */
-record TreeDifferences(TableState table) {
+/** Finds the rows in which versions of one table differ, given their segments. It reads no values. */
+final class TreeDifferences {
+    private final TableState table;
+    private final long maxPositionCount;
+    private final List<ChangedRows> changes = new ArrayList<>();
+    private long positionCount;
+
+    private TreeDifferences(TableState table, long maxPositionCount) {
+        this.table = table;
+        this.maxPositionCount = maxPositionCount;
+    }
+
     /** Returns the rows that a transaction's {@code view} adds to, and removes from, the {@code committed} segments on which it is based. */
     static List<ChangedRows> listStagedRows(SegmentTree committed, SegmentTree view) {
         List<ChangedRows> changes = new ArrayList<>();
         for (TableSegment segment : view.subtractTree(committed)) {
-            if (segment.getFirstRowId() >= RowIdSpace.STAGED.firstId) {
-                changes.add(ChangedRows.addLiveRows(view, segment));
+            if (isStaged(segment)) {
+                changes.add(ChangedRows.selectLiveRows(view, segment, true));
             } else {
                 TableSegment original = Objects.requireNonNull(committed.findSegment(segment.getFirstRowId()));
                 changes.add(new ChangedRows(
@@ -37,62 +51,134 @@ record TreeDifferences(TableState table) {
         return changes;
     }
 
-    /** Returns the rows of {@code target} minus those of {@code source}. */
-    List<ChangedRows> listChanges(SegmentTree source, SegmentTree target) {
-        return listCorrections(SegmentTree.EMPTY, source, SegmentTree.EMPTY, target);
+    /** Returns the rows of {@code target} minus those of {@code source}. See {@link #findCorrections}. */
+    static Optional<List<ChangedRows>> findChanges(
+            TableState table, SegmentTree source, SegmentTree target, long maxPositionCount) {
+        return findCorrections(table, SegmentTree.EMPTY, source, SegmentTree.EMPTY, target, maxPositionCount);
     }
 
     /**
      * Returns {@code (newView - newBase) - (oldView - oldBase)}, in time that depends on what changed from the old trees to the new
-     * ones. It is computed as {@code (newView - oldView) - (newBase - oldBase)}, in which the rows of concurrent commits cancel.
+     * ones. It is computed as {@code (newView - oldView) - (newBase - oldBase)}, in which the rows of concurrent commits cancel. They do so
+     * for one range of row ids at a time, so their number does not count.
+     *
+     * @return empty if the result would hold over {@code maxPositionCount} positions in memory
      */
-    List<ChangedRows> listCorrections(
-            SegmentTree oldBase, SegmentTree oldView, SegmentTree newBase, SegmentTree newView) {
-        TableDifference ofViews = TableDifference.findDifference(table.withTree(oldView), table.withTree(newView));
-        TableDifference ofBases = TableDifference.findDifference(table.withTree(oldBase), table.withTree(newBase));
-        List<ChangedRows> changes = new ArrayList<>();
-        subtractPositions(ofViews.added(), ofBases.added(), newView, true, changes);
-        subtractPositions(ofBases.added(), ofViews.added(), newBase, false, changes);
-        subtractPositions(ofViews.removed(), ofBases.removed(), oldView, false, changes);
-        subtractPositions(ofBases.removed(), ofViews.removed(), oldBase, true, changes);
-        return changes;
+    static Optional<List<ChangedRows>> findCorrections(
+            TableState table,
+            SegmentTree oldBase,
+            SegmentTree oldView,
+            SegmentTree newBase,
+            SegmentTree newView,
+            long maxPositionCount) {
+        TreeDifferences differences = new TreeDifferences(table, maxPositionCount);
+        SegmentTree unmatchedView = differences.compareStagedSegments(oldView, newView);
+        RangeSet<Long> changedIds = TreeRangeSet.create();
+        for (List<TableSegment> segments :
+                List.of(oldBase.listDifferences(newBase), unmatchedView.listDifferences(newView))) {
+            segments.stream()
+                    .filter(segment -> !isStaged(segment))
+                    .forEach(segment ->
+                            changedIds.add(Range.closed(segment.getFirstRowId(), segment.getEndRowId() - 1)));
+        }
+        for (Range<Long> ids : changedIds.asRanges()) {
+            if (differences.isFull()) {
+                break;
+            }
+            differences.compareRange(ids, oldBase, unmatchedView, newBase, newView);
+        }
+        differences.changes.removeIf(rows -> rows.rowCount() == 0);
+        return differences.isFull() ? Optional.empty() : Optional.of(differences.changes);
     }
 
-    /** Returns about how many positions {@link #listChanges} has. */
-    long estimateRowCount(SegmentTree source, SegmentTree target) {
-        // Committed files that only one tree has may hold the same rows, but uncommitted ones do not.
-        Map<String, TableSegment> unmatchedFiles = new HashMap<>();
-        for (TableSegment segment : source.listDifferences(target)) {
+    private static boolean isStaged(TableSegment segment) {
+        return segment.getFirstRowId() >= RowIdSpace.STAGED.firstId;
+    }
+
+    private boolean isFull() {
+        return positionCount > maxPositionCount;
+    }
+
+    /**
+     * Uncommitted ids identify no row, so files are matched by their objects. That also matches the files of a clone with those of its
+     * source. Returns {@code oldView} without the segments that this has dealt with.
+     */
+    private SegmentTree compareStagedSegments(SegmentTree oldView, SegmentTree newView) {
+        List<TableSegment> oldSegments = oldView.subtractTree(newView);
+        Map<String, TableSegment> oldFilesByKey = new HashMap<>();
+        for (TableSegment segment : oldSegments) {
             if (segment.getRows() instanceof DataFile file) {
-                unmatchedFiles.merge(file.getObjectKey(), segment, (_, _) -> null);
+                oldFilesByKey.put(file.getObjectKey(), segment);
             }
         }
-        return TableDifference.estimateRowCount(table.withTree(source), table.withTree(target))
-                + unmatchedFiles.values().stream()
-                        .filter(segment -> segment.getFirstRowId() >= RowIdSpace.STAGED.firstId)
-                        .mapToLong(TableSegment::getLiveRowCount)
-                        .sum();
+        SegmentTree unmatched = oldView;
+        for (TableSegment segment : newView.subtractTree(oldView)) {
+            if (!isStaged(segment) || isFull()) {
+                continue;
+            }
+            TableSegment match =
+                    segment.getRows() instanceof DataFile file ? oldFilesByKey.remove(file.getObjectKey()) : null;
+            if (match == null) {
+                changes.add(ChangedRows.selectLiveRows(newView, segment, true));
+            } else {
+                addPositions(newView, segment, true, match.getMask().subtractMask(segment.getMask()));
+                addPositions(oldView, match, false, segment.getMask().subtractMask(match.getMask()));
+                unmatched = unmatched.removeSegment(match);
+            }
+        }
+        for (TableSegment segment : oldSegments) {
+            if (isStaged(segment) && unmatched.findSegment(segment.getFirstRowId()) != null) {
+                changes.add(ChangedRows.selectLiveRows(oldView, segment, false));
+            }
+        }
+        return unmatched;
+    }
+
+    private void compareRange(
+            Range<Long> ids, SegmentTree oldBase, SegmentTree oldView, SegmentTree newBase, SegmentTree newView) {
+        List<TableSegment> oldOwn = listSegments(oldView, ids);
+        List<TableSegment> newOwn = listSegments(newView, ids);
+        List<TableSegment> oldCommitted = listSegments(oldBase, ids);
+        List<TableSegment> newCommitted = listSegments(newBase, ids);
+        if (oldOwn.equals(oldCommitted) && newOwn.equals(newCommitted)) {
+            return;
+        }
+        TableDifference ofViews = findDifference(oldOwn, newOwn);
+        TableDifference ofBases = findDifference(oldCommitted, newCommitted);
+        subtractPositions(ofViews.added(), ofBases.added(), newView, true);
+        subtractPositions(ofBases.added(), ofViews.added(), newBase, false);
+        subtractPositions(ofViews.removed(), ofBases.removed(), oldView, false);
+        subtractPositions(ofBases.removed(), ofViews.removed(), oldBase, true);
+    }
+
+    private static List<TableSegment> listSegments(SegmentTree tree, Range<Long> ids) {
+        return tree.listSegments(ids.lowerEndpoint(), ids.upperEndpoint() + 1);
+    }
+
+    private TableDifference findDifference(List<TableSegment> source, List<TableSegment> target) {
+        return TableDifference.findDifference(
+                table.withTree(SegmentTree.createTree(source)), table.withTree(SegmentTree.createTree(target)));
     }
 
     /** Both lists have positions of one version, in which a first row id identifies a segment. */
-    private static void subtractPositions(
-            List<SegmentPositions> minuend,
-            List<SegmentPositions> subtrahend,
-            SegmentTree tree,
-            boolean isAdded,
-            List<ChangedRows> output) {
+    private void subtractPositions(
+            List<SegmentPositions> minuend, List<SegmentPositions> subtrahend, SegmentTree tree, boolean isAdded) {
         Map<Long, IntList> excludedByFirstRowId = new HashMap<>();
         subtrahend.forEach(
                 rows -> excludedByFirstRowId.put(rows.segment().data().getFirstRowId(), rows.positions()));
         for (SegmentPositions rows : minuend) {
             long firstRowId = rows.segment().data().getFirstRowId();
-            int[] positions =
-                    subtractSorted(rows.positions(), excludedByFirstRowId.getOrDefault(firstRowId, IntList.of()));
-            if (positions.length > 0) {
-                output.add(ChangedRows.selectPositions(
-                        tree, Objects.requireNonNull(tree.findSegment(firstRowId)), isAdded, positions));
-            }
+            addPositions(
+                    tree,
+                    Objects.requireNonNull(tree.findSegment(firstRowId)),
+                    isAdded,
+                    subtractSorted(rows.positions(), excludedByFirstRowId.getOrDefault(firstRowId, IntList.of())));
         }
+    }
+
+    private void addPositions(SegmentTree tree, TableSegment segment, boolean isAdded, int[] positions) {
+        positionCount += positions.length;
+        changes.add(ChangedRows.selectPositions(tree, segment, isAdded, positions));
     }
 
     private static int[] subtractSorted(IntList values, IntList excluded) {
