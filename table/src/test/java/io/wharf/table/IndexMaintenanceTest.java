@@ -72,20 +72,6 @@ class IndexMaintenanceTest {
         assertThat(LAYOUT_ID).isEqualTo(923614132793930375L);
     }
 
-    @Test
-    void writesTheEarlierFormatsUntilAnIndexHasRuns() {
-        assertThat(insertRows(new Random(0), 50).getFormatVersion()).isEqualTo(3);
-        assertThat(database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)))
-                        .getFormatVersion())
-                .isEqualTo(3);
-        assertThat(Checkpoint.write(database.head, null).getRoot().getFormatVersion())
-                .isEqualTo(2);
-
-        assertThat(insertRows(new Random(0), 50).getFormatVersion()).isEqualTo(4);
-        assertThat(Checkpoint.write(database.head, null).getRoot().getFormatVersion())
-                .isEqualTo(3);
-    }
-
     /** Steps are prepared on old versions and committed in any order, as when several nodes maintain one index. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})

@@ -9,6 +9,7 @@ import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.Database;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.collection.StorageVerifier;
+import io.wharf.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,30 @@ class StorageVerifierTest extends InProcessCluster {
         store.putObject(key, content.substring(0, content.size() / 2));
 
         assertThat(verifyStorage().problems()).singleElement().asString().contains(key);
+    }
+
+    @Test
+    void listingFindsAMissingFileWithoutReadingTheOthers() {
+        startNode("etl-0").createCounters("listed").putRange(0, 20_000, 1);
+        String key = store.listAllObjects("databases/").stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .filter(name -> name.endsWith(".parquet"))
+                .findFirst()
+                .orElseThrow();
+        FaultyStore source = new FaultyStore(store);
+        source.injectOnce(FaultyStore.Operation.READ, key, FaultyStore.LOSE_REQUEST);
+        assertThat(new StorageVerifier(source, createTableStorage(source))
+                        .verifyListing()
+                        .problems())
+                .isEmpty();
+
+        store.deleteObject(key);
+        assertThat(new StorageVerifier(store, createTableStorage(store))
+                        .verifyListing()
+                        .problems())
+                .singleElement()
+                .asString()
+                .endsWith(key + " is missing");
     }
 
     @Test

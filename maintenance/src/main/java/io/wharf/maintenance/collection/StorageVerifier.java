@@ -17,9 +17,10 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.store.DataKeys;
 import io.wharf.store.ObjectStore;
+import io.wharf.store.ObjectStore.ObjectSummary;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
@@ -33,14 +34,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -50,6 +54,7 @@ import java.util.stream.Stream;
  */
 public final class StorageVerifier {
     private static final int READ_BATCH_SIZE = 32;
+    private static final int MAX_CONCURRENT_DOWNLOAD_COUNT = 32;
 
     /** How much was verified, and a message for each fault. */
     public record Report(long objectCount, long byteCount, List<String> problems) {}
@@ -64,6 +69,15 @@ public final class StorageVerifier {
 
     /** Verifies every database that is not dropped. Throws {@link StoreUnavailableException} if storage is. */
     public Report verifyCluster() {
+        return verifyCluster(true);
+    }
+
+    /** Like {@link #verifyCluster()}, but it compares the data objects only with a listing of their keys and sizes. */
+    public Report verifyListing() {
+        return verifyCluster(false);
+    }
+
+    private Report verifyCluster(boolean readsContent) {
         long objectCount = 0;
         long byteCount = 0;
         List<String> problems = new ArrayList<>();
@@ -88,13 +102,19 @@ public final class StorageVerifier {
                                         log.getCounterPrefix() + counterId, log.getCounterBoundPrefix() + counterId));
             }
             try {
-                Map<String, String> faultsByKey = new TreeMap<>();
-                for (ObjectReference object : listNeededObjects(log).values()) {
-                    objectCount++;
-                    byteCount += object.getSizeBytes();
-                    findFault(object).ifPresent(fault -> faultsByKey.put(object.getKey(), fault));
+                Collection<ObjectReference> objects = listNeededObjects(log).values();
+                objectCount += objects.size();
+                byteCount += objects.stream()
+                        .mapToLong(ObjectReference::getSizeBytes)
+                        .sum();
+                Map<String, String> faultsByKey = findFaults(
+                        readsContent ? objects : selectUnlistedObjects(database, objects),
+                        ObjectReference::getKey,
+                        this::findFault,
+                        MAX_CONCURRENT_DOWNLOAD_COUNT);
+                if (readsContent) {
+                    faultsByKey.putAll(findSlotFaults(log, faultsByKey.keySet()));
                 }
-                verifySlots(log, faultsByKey);
                 if (!faultsByKey.isEmpty()) {
                     // An object that has become garbage in the meantime may rightly be gone.
                     faultsByKey.keySet().retainAll(listNeededObjects(log).keySet());
@@ -134,23 +154,47 @@ public final class StorageVerifier {
         return head;
     }
 
+    private List<ObjectReference> selectUnlistedObjects(DatabaseRecord database, Collection<ObjectReference> objects) {
+        Set<ObjectSummary> listed = DataKeys.listPrefixes(database.id()).stream()
+                .flatMap(prefix -> store.listAllObjects(prefix).stream())
+                .collect(Collectors.toSet());
+        return objects.stream()
+                .filter(object -> !listed.contains(new ObjectSummary(object.getKey(), object.getSizeBytes())))
+                .toList();
+    }
+
+    private static <T> Map<String, String> findFaults(
+            Collection<T> items, Function<T, String> getKey, Function<T, Optional<String>> findFault, int concurrency) {
+        return items.stream()
+                .gather(Gatherers.mapConcurrent(
+                        concurrency, item -> findFault.apply(item).map(fault -> Map.entry(getKey.apply(item), fault))))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
+    }
+
     /** Compares the slots and the columns of the newest state's intact files. */
-    private void verifySlots(ManifestLog log, Map<String, String> faultsByKey) {
+    private Map<String, String> findSlotFaults(ManifestLog log, Set<String> damagedKeys) {
         DatabaseState state = replayWholeLog(log, tableStorage).state();
-        for (RelationDefinition relation : state.getCatalog().getRelations()) {
-            if (!(relation instanceof TableDefinition)) {
-                continue;
-            }
-            for (Segment segment : state.getTable(relation.id()).getSegments()) {
-                if (segment.data() instanceof StoredFile file && !faultsByKey.containsKey(file.getObjectKey())) {
-                    try {
-                        SlotVerifier.findDifference(file)
-                                .ifPresent(fault -> faultsByKey.put(file.getObjectKey(), fault));
-                    } catch (WharfException e) {
-                        faultsByKey.put(file.getObjectKey(), "has slots that cannot be read: " + e.getMessage());
-                    }
-                }
-            }
+        List<StoredFile> files = state.getCatalog().getRelations().stream()
+                .filter(TableDefinition.class::isInstance)
+                .flatMap(table -> state.getTable(table.id()).getSegments().stream())
+                .map(Segment::data)
+                .filter(StoredFile.class::isInstance)
+                .map(StoredFile.class::cast)
+                .filter(file -> !damagedKeys.contains(file.getObjectKey()))
+                .toList();
+        return findFaults(
+                files,
+                StoredFile::getObjectKey,
+                StorageVerifier::findSlotFault,
+                tableStorage.getOptions().workerThreadCount());
+    }
+
+    private static Optional<String> findSlotFault(StoredFile file) {
+        try {
+            return SlotVerifier.findDifference(file);
+        } catch (WharfException e) {
+            return Optional.of("has slots that cannot be read: " + e.getMessage());
         }
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code wharf verify}. */
 @Command(
@@ -16,11 +17,15 @@ final class VerifyCommand implements Callable<Integer> {
     @ArgGroup(multiplicity = "1")
     private ClusterTarget target = new ClusterTarget();
 
+    @Option(names = "--quick", description = "Compare the data files only with a listing of their names and sizes.")
+    private boolean isQuick;
+
     @Override
     public Integer call() throws IOException {
         try (Closer closer = Closer.create()) {
             ClusterTarget.Storage storage = target.openStorage(closer);
-            StorageVerifier.Report report = new StorageVerifier(storage.store(), storage.tables()).verifyCluster();
+            StorageVerifier verifier = new StorageVerifier(storage.store(), storage.tables());
+            StorageVerifier.Report report = isQuick ? verifier.verifyListing() : verifier.verifyCluster();
             report.problems().forEach(System.out::println);
             System.out.printf(
                     "Checked %,d objects of %,d bytes: %s problems.%n",

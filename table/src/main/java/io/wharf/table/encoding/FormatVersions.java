@@ -5,8 +5,8 @@ import io.wharf.common.WharfException;
 
 /** The versions of this module's stored formats. A reader refuses a version that it does not know. */
 public final class FormatVersions {
-    public static final int TRANSACTION_CHANGES = 4;
-    public static final int CHECKPOINT = 3;
+    public static final int TRANSACTION_CHANGES = 5;
+    public static final int CHECKPOINT = 4;
     public static final int CHECKPOINT_CHUNK = 2;
     public static final int INDEX_PART = 1;
     public static final int ROW_BATCH = 3;
@@ -14,13 +14,6 @@ public final class FormatVersions {
     public static final int STORED_SET = 1;
     public static final int KEY_INDEX = 1;
     public static final int OBJECT_TRAILER = 1;
-
-    // A commit or checkpoint without stored indexes has the version that earlier releases read.
-    public static final int TRANSACTION_CHANGES_WITHOUT_INDEXES = 3;
-    public static final int CHECKPOINT_WITHOUT_INDEXES = 2;
-
-    public static final int TRANSACTION_CHANGES_WITH_PARTIAL_ROWS = 5;
-    public static final int CHECKPOINT_WITH_PARTIAL_ROWS = 4;
 
     // Only a commit or checkpoint that needs cluster format version 7 has the latest version.
     public static final int LATEST_TRANSACTION_CHANGES = 6;

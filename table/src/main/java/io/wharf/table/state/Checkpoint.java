@@ -19,7 +19,6 @@ import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIds;
-import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.index.IndexChunks;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.PartialRowEncoding;
@@ -95,13 +94,10 @@ public final class Checkpoint {
         Map<Long, TableChunks> chunksByTableId = new HashMap<>();
         PersistentCatalog catalog = state.getPersistentCatalog();
         StateCheckpoint.Builder root = StateCheckpoint.newBuilder()
-                .setFormatVersion(FormatVersions.CHECKPOINT_WITHOUT_INDEXES)
+                .setFormatVersion(FormatVersions.CHECKPOINT)
                 .setVersion(state.getVersion())
                 .addAllSchemaNames(catalog.getSchemaNames());
         catalog.getComments().forEach((key, text) -> root.addComments(DefinitionEncoding.encodeComment(key, text)));
-        if (SequenceEncoding.usesSequences(catalog) || root.getCommentsCount() > 0) {
-            root.setFormatVersion(FormatVersions.CHECKPOINT);
-        }
         catalog.getAccessLists()
                 .forEach((key, accessList) -> root.addAccessEntriesBuilder()
                         .setKey(AccessEncoding.encodeKey(key))
@@ -123,15 +119,9 @@ public final class Checkpoint {
                 RecentDeleteChunks.writeChunks(table.getTree(), indexChunkStore, relation);
                 relation.addAllIndexes(IndexChunks.writeIndexes(table.getIndexes(), indexChunkStore));
                 relation.addAllProjections(ProjectionChunks.writeProjections(table.getProjections(), indexChunkStore));
-                if (relation.getIndexesCount() > 0 || table.getDefinition().hasUniqueIndex()) {
-                    root.setFormatVersion(FormatVersions.CHECKPOINT);
-                }
                 chunks.chunks()
                         .forEach(chunk -> relation.addChunks(chunk.object()).addChunkHashes(chunk.hash()));
             }
-        }
-        if (chunksByTableId.values().stream().anyMatch(chunks -> chunks.table().usesPartialRows())) {
-            root.setFormatVersion(FormatVersions.CHECKPOINT_WITH_PARTIAL_ROWS);
         }
         if (root.getRelationsOrBuilderList().stream().anyMatch(relation -> relation.getProjectionsCount() > 0)
                 || chunksByTableId.values().stream()

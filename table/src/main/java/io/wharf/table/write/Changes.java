@@ -249,7 +249,7 @@ public final class Changes {
     }
 
     public static TransactionChanges.Builder createBuilder() {
-        return TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES_WITHOUT_INDEXES);
+        return TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
     }
 
     /** Starts a commit that conflicts if the table is altered, truncated or dropped after {@code state}. */
@@ -263,25 +263,11 @@ public final class Changes {
 
     /** Builds {@code changes} with the lowest format version that has all of their parts. */
     public static TransactionChanges finishCommit(TransactionChanges.Builder changes) {
-        boolean hasIndexes = changes.getIndexEditsCount() > 0;
-        for (SchemaChangeRecord change : changes.getSchemaChangesList()) {
-            hasIndexes |= (change.hasCreateRelation() ? change.getCreateRelation() : change.getAlterRelation())
-                    .getTable().getIndexesList().stream().anyMatch(RelationRecord.Index::hasKind);
-        }
-        for (TableWrite write : changes.getWritesList()) {
-            hasIndexes |= write.hasSourceCounters()
-                    || write.getFilesList().stream()
-                            .anyMatch(file -> file.getFile().getIndexesCount() > 0);
-        }
-        if (hasProjections(changes) || hasStoredSets(changes)) {
-            return changes.setFormatVersion(FormatVersions.LATEST_TRANSACTION_CHANGES)
-                    .build();
-        }
-        if (hasPartialRows(changes)) {
-            return changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES_WITH_PARTIAL_ROWS)
-                    .build();
-        }
-        return (hasIndexes ? changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES) : changes).build();
+        return changes.setFormatVersion(
+                        hasProjections(changes) || hasStoredSets(changes)
+                                ? FormatVersions.LATEST_TRANSACTION_CHANGES
+                                : FormatVersions.TRANSACTION_CHANGES)
+                .build();
     }
 
     private static boolean hasProjections(TransactionChanges.Builder changes) {
@@ -294,18 +280,6 @@ public final class Changes {
                     .getTable().getIndexesList().stream().anyMatch(RelationRecord.Index::hasProjection);
         }
         return hasProjections;
-    }
-
-    private static boolean hasPartialRows(TransactionChanges.Builder changes) {
-        boolean hasPartialRows = changes.getFinalizedTableIdsCount() > 0;
-        for (TableWrite write : changes.getWritesList()) {
-            hasPartialRows |= write.hasPartialRows() || write.getBaseVersionsCount() > 0;
-        }
-        for (Rewrite rewrite : changes.getRewritesList()) {
-            hasPartialRows |= rewrite.getOutputsList().stream()
-                    .anyMatch(output -> output.getFile().hasBases());
-        }
-        return hasPartialRows;
     }
 
     private static boolean hasStoredSets(TransactionChanges.Builder changes) {

@@ -17,8 +17,6 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.encoding.DefinitionEncoding;
-import io.wharf.table.encoding.FormatVersions;
-import io.wharf.table.encoding.SequenceEncoding;
 import io.wharf.table.index.RunGroup;
 import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.index.StoredIndex;
@@ -414,12 +412,6 @@ public final class Workspace {
         TransactionChanges.Builder changes = encodePreconditions();
         guards.encodePartitions(base, changes);
         schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
-        if (!schemaChanges.isEmpty()
-                && schemaChanges.stream()
-                        .anyMatch(change ->
-                                change instanceof SchemaChange.SetComment || SequenceEncoding.usesSequences(change))) {
-            changes.setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
-        }
         stagedTables.forEach((tableId, staged) -> staged.encodeWrite(
                         base.findTableState(tableId), view.getTableState(tableId))
                 .ifPresent(write -> changes.addWrites(deltas.addDelta(write, describeWrite(tableId)))));
