@@ -77,7 +77,11 @@ public final class Prefetcher {
         }
         try {
             TransactionChanges changes = Messages.parseMessage(TransactionChanges.parser(), announcedChanges);
-            replica.getHead().state().prefetchDeletes(changes);
+            if (replica.getFollower().isLocallyOwned()) {
+                replica.getHead().state().prefetchDeletes(changes);
+            } else {
+                replica.getHead().state().prefetchDeletesOfCachedFiles(changes);
+            }
             for (var newFiles : replica.getHead().state().listFilesToPrefetch(changes)) {
                 if (replica.hasWritten(newFiles.table().id())) {
                     environment.tableStorage().prefetchKeyIndexes(newFiles.files());

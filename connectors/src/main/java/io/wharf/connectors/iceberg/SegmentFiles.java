@@ -70,7 +70,12 @@ record SegmentFiles(IcebergColumns columns, SnapshotObjects objects, MemoryAccou
     }
 
     /** Returns {@code files}, which hold the positions of one segment in order, with delete files for {@code mask}. */
-    List<FileEntry> applyMask(List<FileEntry> files, DeletionMask mask) {
+    List<FileEntry> applyMask(List<FileEntry> files, DeletionMask mask, long definitionVersion) {
+        // Between two changes of the definition a mask only grows, so this tells that it is unchanged without a read.
+        String maskVersion = "@%d/%d".formatted(definitionVersion, mask.getDeletedCount());
+        if (files.stream().allMatch(file -> file.deletesDigest().endsWith(maskVersion))) {
+            return files;
+        }
         List<FileEntry> result = new ArrayList<>();
         int[] deletedPositions = mask.subtractMask(PagedMask.EMPTY);
         int endPosition = 0;
@@ -87,9 +92,10 @@ record SegmentFiles(IcebergColumns columns, SnapshotObjects objects, MemoryAccou
             result.add(
                     positions.length == 0
                             ? new FileEntry(file.data(), null, "")
-                            : digest.equals(file.deletesDigest())
-                                    ? file
-                                    : new FileEntry(file.data(), writeDeletes(file.data(), positions), digest));
+                            : file.deletesDigest().startsWith(digest)
+                                    ? new FileEntry(file.data(), file.deletes(), digest + maskVersion)
+                                    : new FileEntry(
+                                            file.data(), writeDeletes(file.data(), positions), digest + maskVersion));
         }
         return result;
     }

@@ -164,7 +164,7 @@ final class TablePublisher {
                         : List.of(new FileEntry(
                                 new ObjectEntry(sourceId, sharedFile.getSizeBytes(), data.getRowCount()), null, ""));
             }
-            files = segmentFiles.applyMask(files, segment.deletions());
+            files = segmentFiles.applyMask(files, segment.deletions(), definitionVersion);
             filesBySourceId.put(sourceId, files);
             files.forEach(file -> metadata.addFile(
                     file, columns.createMetrics(data, file.data().rowCount())));

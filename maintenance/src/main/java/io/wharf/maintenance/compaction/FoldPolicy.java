@@ -38,6 +38,7 @@ final class FoldPolicy {
     /** Returns the next fold, if one is due. {@code budgetBytes} is for a database with few files. */
     synchronized Optional<Choice> chooseFold(DatabaseState state, long budgetBytes) {
         TableState largest = null;
+        Choice merge = null;
         long totalBytes = 0;
         long allowedBytes = budgetBytes;
         for (RelationDefinition relation : state.getCatalog().getRelations()) {
@@ -46,10 +47,11 @@ final class FoldPolicy {
                 continue;
             }
             SegmentTree tree = table.getTree();
-            List<TableSegment> layered = tree.listLayeredFiles(MAX_LAYER_COUNT + 1, MAX_FILE_COUNT);
-            if (!layered.isEmpty()) {
-                return Optional.of(new Choice(relation.id(), limitFiles(layered)));
+            if (merge == null) {
+                List<TableSegment> layered = tree.listLayeredFiles(MAX_LAYER_COUNT + 1, MAX_FILE_COUNT);
+                merge = layered.isEmpty() ? null : new Choice(relation.id(), limitFiles(layered));
             }
+
             totalBytes += tree.getFoldableBytes();
             allowedBytes += BUDGET_BYTES_PER_FILE * tree.size();
             if (largest == null || tree.getFoldableBytes() > largest.getTree().getFoldableBytes()) {
@@ -57,7 +59,7 @@ final class FoldPolicy {
             }
         }
         return largest == null || totalBytes <= allowedBytes
-                ? Optional.empty()
+                ? Optional.ofNullable(merge)
                 : Optional.of(new Choice(largest.getDefinition().id(), chooseFiles(largest)));
     }
 

@@ -117,6 +117,11 @@ public final class StoredIds extends StoredSet implements RowIds {
     }
 
     @Override
+    public long estimateDecodedBytes() {
+        return 20 * Math.min(size(), (endValue - firstValue) / Long.SIZE + 2);
+    }
+
+    @Override
     int getBlockCount() {
         return 0;
     }

@@ -60,6 +60,11 @@ public final class StoredPositions extends StoredSet {
     }
 
     @Override
+    public long estimateDecodedBytes() {
+        return Math.min(40L * size(), 9 * ((endValue - firstValue) / Long.SIZE + 2));
+    }
+
+    @Override
     int getBlockCount() {
         return (int) ((endValue - 1) / POSITIONS_PER_BLOCK) + 1;
     }

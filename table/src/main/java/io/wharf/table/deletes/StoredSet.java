@@ -68,10 +68,8 @@ public abstract sealed class StoredSet permits StoredPositions, StoredIds {
         return HANDLE_BYTES + directory.length;
     }
 
-    /** Returns an upper bound of the size of the decoded pages. */
-    public final long estimateDecodedBytes() {
-        return Math.min(40L * size, 20 * ((endValue - firstValue) / Long.SIZE + 2));
-    }
+    /** Returns about the most heap that the decoded pages can take. */
+    public abstract long estimateDecodedBytes();
 
     public final void requestAllPages(PageLoads loads) {
         DecodedSet decoded = openSet();

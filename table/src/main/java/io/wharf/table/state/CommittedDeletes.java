@@ -7,12 +7,13 @@ import io.wharf.table.deletes.SparseBitmap;
 import io.wharf.table.deletes.StoredPositions;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.FileDeletes;
-import io.wharf.table.proto.MaskLayerRecord;
+import io.wharf.table.proto.FileExtent;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TableWrite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Checks and applies the deletes of one write, and reads no stored set. The writer has compared them with the whole masks at its
@@ -125,9 +126,10 @@ final class CommittedDeletes {
         return preview;
     }
 
-    /** Loads the layers if they are small. The write then stays valid beside concurrent deletes of other rows in the same files. */
-    void prefetchLayers() {
+    /** Loads the layers of the files that {@code isNeeded} accepts, if they are small. The write then stays valid beside concurrent deletes of other rows in the same files. */
+    void prefetchLayers(Predicate<FileExtent> isNeeded) {
         List<StoredPositions> sets = write.getFileDeletesList().stream()
+                .filter(deletes -> deletes.getLayersCount() > 0 && isNeeded.test(deletes.getFile()))
                 .flatMap(deletes -> deletes.getLayersList().stream())
                 .map(layer -> new StoredPositions(storage.getStoredSetCache(), layer.getPositions()))
                 .toList();
@@ -149,12 +151,9 @@ final class CommittedDeletes {
                     ids.size() - restoredIds.size() + restoredIds.subtract(ids).size();
         }
         for (FileDeletes deletes : write.getFileDeletesList()) {
-            rowCount += RowIdSet.decodeSet(deletes.getPositions()).size();
-            for (MaskLayerRecord layer : deletes.getLayersList()) {
-                rowCount += layer.getPositions().getSize()
-                        - RowIdSet.decodeSet(layer.getExcludedPositions()).size();
-            }
+            rowCount += SegmentSetEncoding.countPositions(deletes.getPositions(), deletes.getLayersList());
         }
+
         return rowCount;
     }
 

@@ -202,10 +202,21 @@ public final class DatabaseState implements DatabaseSnapshot {
      */
     @CanIgnoreReturnValue
     public List<Object> prefetchDeletes(TransactionChanges changes) {
+        return prefetchDeletes(changes, true);
+    }
+
+    /** Like {@link #prefetchDeletes}, for a node that only applies {@code changes}. It loads no layers of files that it does not read. */
+    public void prefetchDeletesOfCachedFiles(TransactionChanges changes) {
+        var _ = prefetchDeletes(changes, false);
+    }
+
+    private List<Object> prefetchDeletes(TransactionChanges changes, boolean includesUncachedFiles) {
         List<Object> retentions = new ArrayList<>();
         for (TableWrite write : changes.getWritesList()) {
             TableState table = tables.get(write.getTableId());
-            new CommittedDeletes(getStorage(), write).prefetchLayers();
+            new CommittedDeletes(getStorage(), write)
+                    .prefetchLayers(file -> includesUncachedFiles
+                            || (table != null && SegmentSetEncoding.isFileCached(table.getTree(), file)));
             for (ObjectReference object : write.getDeleteFilesList()) {
                 DeleteFile file = getStorage().loadDeleteFile(object);
                 retentions.add(getStorage().retainDeleteFile(object, file));

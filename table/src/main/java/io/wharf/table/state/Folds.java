@@ -72,8 +72,7 @@ public final class Folds {
     static void prefetchSets(TableStorage storage, TableState table, Fold fold) {
         List<StoredSet> sets = new ArrayList<>();
         for (Fold.File file : fold.getFilesList()) {
-            TableSegment segment = SegmentSetEncoding.findFile(table.getTree(), file.getFile());
-            if (segment != null && ((StoredFile) segment.getRows()).isCached()) {
+            if (SegmentSetEncoding.isFileCached(table.getTree(), file.getFile())) {
                 if (file.hasLayer()) {
                     sets.add(new StoredPositions(storage.getStoredSetCache(), file.getLayer()));
                 }

@@ -1,5 +1,6 @@
 package io.wharf.table.state;
 
+import com.google.protobuf.ByteString;
 import io.wharf.table.TableStorage;
 import io.wharf.table.deletes.MaskLayer;
 import io.wharf.table.deletes.SparseBitmap;
@@ -46,6 +47,16 @@ public final class SegmentSetEncoding {
                 decodeLayers(storage, record.getMaskLayersList(), changeCount));
     }
 
+    /** Returns the size of the mask that consists of the encoded set {@code positions} and {@code layers}. */
+    public static int countPositions(ByteString positions, List<MaskLayerRecord> layers) {
+        int count = RowIdSet.decodeSet(positions).size();
+        for (MaskLayerRecord layer : layers) {
+            count += layer.getPositions().getSize()
+                    - RowIdSet.decodeSet(layer.getExcludedPositions()).size();
+        }
+        return count;
+    }
+
     static List<MaskLayer> decodeLayers(TableStorage storage, List<MaskLayerRecord> records, long changeCount) {
         return records.isEmpty()
                 ? List.of()
@@ -60,6 +71,11 @@ public final class SegmentSetEncoding {
                 .setSpan(file.getEndRowId() - file.getFirstRowId())
                 .setRowCount(file.getRowCount())
                 .build();
+    }
+
+    static boolean isFileCached(SegmentTree tree, FileExtent extent) {
+        TableSegment file = findFile(tree, extent);
+        return file != null && ((StoredFile) file.getRows()).isCached();
     }
 
     /** Returns the file of {@code tree} in which each position holds the same row as in the file with {@code extent}. */

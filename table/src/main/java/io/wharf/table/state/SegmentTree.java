@@ -135,12 +135,12 @@ public final class SegmentTree {
                 maxCount);
     }
 
-    /** Returns, in order, the first {@code maxCount} files whose masks have at least {@code minLayerCount} layers. */
+    /** Returns, in order, the first {@code maxCount} files with live rows whose masks have at least {@code minLayerCount} layers. */
     public List<TableSegment> listLayeredFiles(int minLayerCount, int maxCount) {
         return listMatches(
                 0,
                 node -> node.maxLayerCount >= minLayerCount,
-                file -> file.getMask().getLayerCount() >= minLayerCount,
+                file -> file.getMask().getLayerCount() >= minLayerCount && file.getLiveRowCount() > 0,
                 maxCount);
     }
 
