@@ -109,9 +109,15 @@ class PastVersionAccessTest extends AccessTestBase {
             :secured; CREATE POLICY p ON accounts TO :second USING (true) | GRANT :second TO :first | SELECT
             :secured; CREATE POLICY p ON accounts USING (true); CREATE POLICY r ON accounts AS RESTRICTIVE USING (id = 1) | DROP POLICY r ON accounts | SELECT
             :secured; CREATE FUNCTION f() RETURNS bool RETURN false; CREATE POLICY p ON accounts USING (f()) | CREATE OR REPLACE FUNCTION f() RETURNS bool RETURN true | SELECT
+            :secured; CREATE POLICY p ON accounts USING (pg_has_role(':second', 'member')) | GRANT :second TO :first | SELECT
+            :secured; CREATE VIEW v AS SELECT false AS ok; GRANT SELECT ON v TO PUBLIC; CREATE POLICY p ON accounts USING ((TABLE v)) | CREATE OR REPLACE VIEW v AS SELECT true AS ok | SELECT
+            :secured; :lookup | CREATE POLICY q ON lookup USING (true) | SELECT
+            :secured; :lookup; CREATE POLICY q ON lookup TO :second USING (true) | GRANT :second TO :first | SELECT
             """)
     void newRightsCoverNoEarlierVersion(String setupSql, String grantSql, String sessionSql) {
-        local.execute(expandNames(setupSql.replace(
+        local.execute(expandNames(setupSql.replace(":lookup", """
+                CREATE TABLE lookup (id int); INSERT INTO lookup VALUES (1); GRANT SELECT ON lookup TO PUBLIC;
+                ALTER TABLE lookup ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON accounts USING (EXISTS (TABLE lookup))""").replace(
                 ":secured", "GRANT SELECT ON accounts TO PUBLIC; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY")));
         String unmasked = "accounts" + createAsOfClause();
         local.execute(expandNames(grantSql + "; UPDATE accounts SET balance = 0"));

@@ -9,6 +9,11 @@ import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
 import io.wharf.data.RowPolicy;
+import io.wharf.data.RowSecurity;
+import io.wharf.data.SchemaCatalog;
+import io.wharf.data.ViewDefinition;
+import io.wharf.sql.binder.RelationUses;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,17 +58,37 @@ final class PastRights {
 
     /**
      * Returns whether the policies of {@code table} may show {@code user} a row that those of {@code pastTable} hid from {@code pastUser}.
-     * {@code hasChangedFunction} tells that a function of the current policies differs from that version's.
+     * {@code hasChangedInput} is the result of {@link #hasChangedPolicyInput}.
      */
     static boolean mayShowMoreRows(
-            Principal user, AccessList table, Principal pastUser, AccessList pastTable, boolean hasChangedFunction) {
+            Principal user, AccessList table, Principal pastUser, AccessList pastTable, boolean hasChangedInput) {
         Optional<List<RowPolicy>> past = new StatementRoles(pastUser, true).selectPolicies(pastTable, null);
         Optional<List<RowPolicy>> current = new StatementRoles(user, true).selectPolicies(table, null);
         return past.isPresent()
                 && (current.isEmpty()
-                        || hasChangedFunction
+                        || hasChangedInput
                         || !listConditions(past.get(), true).containsAll(listConditions(current.get(), true))
                         || !listConditions(current.get(), false).containsAll(listConditions(past.get(), false)));
+    }
+
+    /** Returns whether a function, view, membership or other table's policy on which the policies of {@code uses} depend has changed since {@code pastCatalog}. */
+    static boolean hasChangedPolicyInput(
+            RelationUses uses, Principal user, SchemaCatalog catalog, Principal pastUser, SchemaCatalog pastCatalog) {
+        if (uses.policyFunctionIds().stream().anyMatch(id -> !pastCatalog.findRelation(id).equals(catalog.findRelation(id)))) {
+            return true;
+        }
+        boolean hasNewMembership = !user.hasOnlyRolesOf(pastUser);
+        return uses.policyRelations().stream().anyMatch(relation -> {
+            if (SystemCatalog.isSystemSchema(relation.schemaName())) {
+                // pg_has_role and the like read the current memberships.
+                return hasNewMembership;
+            }
+            if (relation instanceof ViewDefinition) {
+                return !pastCatalog.findRelation(relation.id()).equals(Optional.of(relation));
+            }
+            RowSecurity security = catalog.getRowSecurity(relation.id());
+            return !security.equals(pastCatalog.getRowSecurity(relation.id())) || (security.enabled() && hasNewMembership);
+        });
     }
 
     private static Set<RowPolicy.Condition> listConditions(List<RowPolicy> policies, boolean arePermissive) {

@@ -143,8 +143,7 @@ final class StatementChecker {
                     objects.getRelation(table).getAccessList(principal.getPolicy()),
                     reader,
                     database.getRelation(pastCatalog, table).getAccessList(reader.getPolicy()),
-                    statement.uses().policyFunctionIds().stream()
-                            .anyMatch(id -> !pastCatalog.findRelation(id).equals(catalog.findRelation(id))))) {
+                    PastRights.hasChangedPolicyInput(statement.uses(), principal, catalog, reader, pastCatalog))) {
                 throw Principal.createDenial("other row-level security policies applied");
             }
         } catch (WharfException e) {

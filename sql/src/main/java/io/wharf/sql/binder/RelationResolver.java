@@ -54,6 +54,7 @@ final class RelationResolver {
     private final Set<Long> functionIds = new HashSet<>();
     private final Set<Long> namedTypeIds = new HashSet<>(0);
     private final Set<Long> policyFunctionIds = new HashSet<>();
+    private final Set<RelationDefinition> policyRelations = new HashSet<>(0);
     private final Set<RowPolicy.Condition> expandedConditions = new HashSet<>();
     private int scanCount;
     private boolean hasFalliblePolicy;
@@ -84,6 +85,7 @@ final class RelationResolver {
                 Set.copyOf(accessedTableIds),
                 Set.copyOf(functionIds),
                 Set.copyOf(policyFunctionIds),
+                Set.copyOf(policyRelations),
                 hasFalliblePolicy);
     }
 
@@ -368,6 +370,9 @@ final class RelationResolver {
 
     void recordReference(TableSyntax.NamedTable table, RelationDefinition relation) {
         referenceListener.accept(table);
+        if (!expandedConditions.isEmpty()) {
+            policyRelations.add(relation);
+        }
         // The function that reads a sequence checks its privileges.
         if (!(relation instanceof SequenceDefinition)) {
             recordScan(relation);

@@ -2,6 +2,7 @@ package io.wharf.sql.binder;
 
 import io.wharf.data.AccessList;
 import io.wharf.data.Privilege;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.RowPolicy;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param tableIds the tables that are read or written, whether or not they have row security
  * @param functionIds the SQL functions whose bodies were expanded
  * @param policyFunctionIds those of them that a policy calls, directly or not
+ * @param policyRelations the tables, views and system relations that a policy reads, directly or not
  * @param hasFalliblePolicy whether the error of a policy can show a value of a hidden row
  */
 public record RelationUses(
@@ -25,6 +27,7 @@ public record RelationUses(
         Set<Long> tableIds,
         Set<Long> functionIds,
         Set<Long> policyFunctionIds,
+        Set<RelationDefinition> policyRelations,
         boolean hasFalliblePolicy) {
     /** In place of the id of a view, it stands for the statement's own text, and for the policies that apply to its user. */
     public static final long STATEMENT_ID = 0;
@@ -55,7 +58,7 @@ public record RelationUses(
             isFallible |= reads.statement().uses().hasFalliblePolicy;
         }
         return new RelationUses(
-                columnIds, Set.copyOf(selections), tableIds, functionIds, policyFunctionIds, isFallible);
+                columnIds, Set.copyOf(selections), tableIds, functionIds, policyFunctionIds, policyRelations, isFallible);
     }
 
     /** Returns whether {@code roles} would get the same policies. */
