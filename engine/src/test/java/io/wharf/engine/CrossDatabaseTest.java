@@ -134,6 +134,11 @@ class CrossDatabaseTest extends CrossDatabaseTestBase {
         assertThat(remote.queryValue("SELECT max(size) FROM sales.public.items WHERE size < 'large'"))
                 .isEqualTo("medium");
         remote.expectError("SELECT FROM sales.public.items WHERE size = 'huge'", "22P02");
+        sales.execute("CREATE VIEW type_names AS SELECT pg_typeof(quantity)::text FROM items");
+        remote.expectError("TABLE sales.public.type_names", "0A000");
+        remote.expectError("SELECT pg_typeof(size) FROM sales.public.items", "0A000");
+        assertThat(remote.query("SELECT DISTINCT pg_typeof(quantity)::text FROM sales.public.items"))
+                .containsExactly("integer");
         assertThat(remote.prepare("TABLE sales.public.items").getResultColumns())
                 .extracting(column -> column.type())
                 .containsExactly(SqlType.TEXT, SqlType.INTEGER, SqlType.createArray(SqlType.TEXT));

@@ -117,8 +117,10 @@ class PastVersionAccessTest extends AccessTestBase {
     void newRightsCoverNoEarlierVersion(String setupSql, String grantSql, String sessionSql) {
         local.execute(expandNames(setupSql.replace(":lookup", """
                 CREATE TABLE lookup (id int); INSERT INTO lookup VALUES (1); GRANT SELECT ON lookup TO PUBLIC;
-                ALTER TABLE lookup ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON accounts USING (EXISTS (TABLE lookup))""").replace(
-                ":secured", "GRANT SELECT ON accounts TO PUBLIC; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY")));
+                ALTER TABLE lookup ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON accounts USING (EXISTS (TABLE lookup))""")
+                .replace(
+                        ":secured",
+                        "GRANT SELECT ON accounts TO PUBLIC; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY")));
         String unmasked = "accounts" + createAsOfClause();
         local.execute(expandNames(grantSql + "; UPDATE accounts SET balance = 0"));
         String masked = "accounts" + createAsOfClause();

@@ -74,7 +74,8 @@ final class PastRights {
     /** Returns whether a function, view, membership or other table's policy on which the policies of {@code uses} depend has changed since {@code pastCatalog}. */
     static boolean hasChangedPolicyInput(
             RelationUses uses, Principal user, SchemaCatalog catalog, Principal pastUser, SchemaCatalog pastCatalog) {
-        if (uses.policyFunctionIds().stream().anyMatch(id -> !pastCatalog.findRelation(id).equals(catalog.findRelation(id)))) {
+        if (uses.policyFunctionIds().stream()
+                .anyMatch(id -> !pastCatalog.findRelation(id).equals(catalog.findRelation(id)))) {
             return true;
         }
         boolean hasNewMembership = !user.hasOnlyRolesOf(pastUser);
@@ -87,7 +88,8 @@ final class PastRights {
                 return !pastCatalog.findRelation(relation.id()).equals(Optional.of(relation));
             }
             RowSecurity security = catalog.getRowSecurity(relation.id());
-            return !security.equals(pastCatalog.getRowSecurity(relation.id())) || (security.enabled() && hasNewMembership);
+            return !security.equals(pastCatalog.getRowSecurity(relation.id()))
+                    || (security.enabled() && hasNewMembership);
         });
     }
 

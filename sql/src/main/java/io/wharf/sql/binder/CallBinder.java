@@ -233,6 +233,7 @@ final class CallBinder {
         Expression oid = createFunctionCall("pg_typeof", arguments);
         SqlType type = arguments.getFirst().type();
         long domainId = context.getDomains().getDomainId(syntaxes.getFirst());
+        context.getOtherDatabases().checkTypeOid(type, domainId);
         if (domainId != 0) {
             oid = new Expression.Constant(SqlType.OID, (long) UserObject.computeOid(domainId));
         } else if (type.kind() == TypeKind.UNKNOWN || type.getClientOid() != type.getOid()) {

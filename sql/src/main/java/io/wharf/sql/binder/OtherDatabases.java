@@ -137,6 +137,13 @@ final class OtherDatabases {
         }
     }
 
+    /** Throws 0A000 if {@code type}, or the domain {@code domainId} unless that is 0, belongs to another database. The session's catalog would name its OID. */
+    void checkTypeOid(SqlType type, long domainId) {
+        if (findLabels(type).isPresent() || (current != null && (domainId != 0 || type.getEnumId() != 0))) {
+            throw WharfException.createUnsupported("pg_typeof of another database's enum or domain");
+        }
+    }
+
     /** Returns the database whose relation the statement's own text is naming, or null in any other place. */
     private @Nullable Database findExportingDatabase() {
         return context.findDatabaseName() == null ? null : current;

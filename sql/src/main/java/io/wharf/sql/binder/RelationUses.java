@@ -58,7 +58,13 @@ public record RelationUses(
             isFallible |= reads.statement().uses().hasFalliblePolicy;
         }
         return new RelationUses(
-                columnIds, Set.copyOf(selections), tableIds, functionIds, policyFunctionIds, policyRelations, isFallible);
+                columnIds,
+                Set.copyOf(selections),
+                tableIds,
+                functionIds,
+                policyFunctionIds,
+                policyRelations,
+                isFallible);
     }
 
     /** Returns whether {@code roles} would get the same policies. */
