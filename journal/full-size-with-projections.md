@@ -7,3 +7,29 @@ On one machine, the reference load passes on 10 million rows at a twentieth of i
 1. Do bytes and CPU for an answer stay flat from 10 million to a billion rows, with the runs that a parallel load leaves?
 2. Does maintenance index that load and keep up beside the full rate?
 3. What limits ingest and the sparse `MERGE`, now that an old row is one small read?
+
+## Method
+
+`bench mixed --data-set day --rows 1000000000`, with 20% updates. 31 AMD EPYC virtual machines: 20 storage nodes of 2 cores, and 8 cores for each of `ingest` 2, `etl` 2,
+`dashboards` 3, `science`, `dev`, `maintenance` and the client. Heaps had 16 GB. Both caches together had 4 GB, an 18th of the stored data. A round trip took 2 ms, through tunnels that use
+the machines' cores, and processors differ between machines. Steal was up to 16%. Limits use a link's 575 MB/s, as [before](full-size-before-projections.md).
+
+## The first run
+
+It started 12 s after the load, before maintenance had merged the load's runs. **The dashboards collapsed.** None of 63,534 answers was wrong, and the table reconciled exactly.
+
+| Phase | Took | Limit | Half, 90%, last | Up to 90% | Why the last were last |
+|---|---|---|---|---|---|
+| Load with two projections and a B-tree, 10 machines | 144 s | 38 s: 216 GB of replicas over 10 links | 117, 132, 144 s | 56% user, 21% kernel, 4% steal, 19% idle | The last machine also ran the maintenance |
+| Merging 267 runs of projections and 1,037 of the B-tree | Unfinished after 6.5 minutes: 132 and 722 | 3 minutes on one link: one pass over 35 GB, three replicas | One machine | 42% user, 20% kernel, 12% steal, 24% idle | Many narrow merges; one thread for the B-tree |
+| `MERGE` of 500,000 rows, 2 machines | 16 s and about 4.5 GB; before, 54 s and 26 GB | 3.5 s | Not recorded | 32% user, 16% kernel, 14% steal, 38% idle | |
+
+| Request | Median | p99 | Fetched | The machines |
+|---|---|---|---|---|
+| Ingest commit | 15 ms | 131 ms; before, 553 ms | 2.3 KB for an upserted row | 85% idle. Upserts had a median of 63 to 89 ms, and inserts of 11 to 15 ms |
+| Dashboard query | 30 to 82 s | 66 s from the `MERGE` on; 250 queries/s were answered | 160 KB for a customer, 45 to 490 KB for the company, 3.7 MB by tracking code, 1.7 GB for the top customers | Half idle |
+
+- 669 of one node's 674 sessions waited for one lock, behind the sorting of the unflushed changes of their snapshots. That sorting was 57% of the node's CPU time. Queued queries have
+  older snapshots, whose runs were built again, so the backlog fed itself. A run at a twentieth of the rate had shown nothing of this.
+- No query was refused, because projections passed no admission.
+- The bytes of an answer followed the number of runs: 5 KB for a customer on a merged table of 10 million rows, and 160 KB with 120 runs.

@@ -182,11 +182,6 @@ public final class TableState implements TableSnapshot {
         return schema.keyColumns;
     }
 
-    /** Returns whether the table has partial rows, or a counter of them. */
-    boolean usesPartialRows() {
-        return counters.nextPartialId() != RowIdSpace.PARTIAL.firstId || hasPartialRows();
-    }
-
     @Override
     public boolean hasPartialRows() {
         return segments.hasPartialRows();
