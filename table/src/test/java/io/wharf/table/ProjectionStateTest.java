@@ -1,0 +1,242 @@
+package io.wharf.table;
+
+import static io.wharf.table.TestDatabase.TABLE_ID;
+import static io.wharf.table.TestDatabase.assertFails;
+import static io.wharf.table.TestDatabase.createRows;
+import static io.wharf.table.TestDatabase.deleteKeys;
+import static io.wharf.table.TestDatabase.insertRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.wharf.common.SqlState;
+import io.wharf.data.IndexDefinition;
+import io.wharf.data.ProjectionDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.index.IndexMaintenance.BuildOrder;
+import io.wharf.table.projection.ProjectionLayout;
+import io.wharf.table.projection.ProjectionReader;
+import io.wharf.table.projection.run.RunMergePolicy;
+import io.wharf.table.projection.state.ProjectionAccess;
+import io.wharf.table.projection.state.ProjectionDeltas;
+import io.wharf.table.projection.state.ProjectionMaintenance;
+import io.wharf.table.proto.ProjectionBuild;
+import io.wharf.table.proto.ProjectionDelta;
+import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.ChangeCheck;
+import io.wharf.table.state.Checkpoint;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Workspace;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The commits of a projection: their validation, and any order of stale edits. {@code -Dwharf.projection.seeds=N} runs more seeds. */
+class ProjectionStateTest {
+    private static final TableDefinition PLAIN = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
+    private static final TableDefinition PROJECTED = PLAIN.withIndexes(List.of(new IndexDefinition(
+                    "p", ProjectionDefinition.METHOD, List.of(IndexDefinition.Key.createValue(1, null)), List.of(0), null, List.of(0, 1))
+            .withProjection(new ProjectionDefinition(List.of(), List.of(), 0), List.of(0, 1))));
+    private static final ProjectionLayout LAYOUT = ProjectionLayout.listLayouts(PROJECTED).getFirst();
+    private static final int KEY_COUNT = 1500;
+
+    private final Map<Long, DatabaseState> baseStatesByVersion = new HashMap<>();
+    private TestDatabase database;
+
+    static LongStream listSeeds() {
+        return LongStream.range(0, Long.getLong("wharf.projection.seeds", 6));
+    }
+
+    @BeforeEach
+    void createTable(@TempDir Path directory) {
+        database = new TestDatabase(directory);
+        database.createTable(PLAIN);
+        for (int firstKey = 0; firstKey < KEY_COUNT; firstKey += 60) {
+            database.commitRows(LongStream.range(firstKey, firstKey + 60));
+        }
+        database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(PROJECTED)));
+    }
+
+    @AfterEach
+    void closeDatabase() {
+        database.close();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalsTheTableInAnyOrderOfEdits(long seed) {
+        Random random = new Random(seed);
+        List<TransactionChanges> delayed = new ArrayList<>();
+        for (int round = 0; round < 150; round++) {
+            if (random.nextInt(3) == 0) {
+                // A successor that the owner derives and discards numbers its pending rows like the committed one.
+                assertEqualToScan(database.head.applyChanges(stageWrite(random).toChanges()));
+                database.commitWorkspace(stageWrite(random));
+            }
+            prepareEdit(random).ifPresent(edit -> delayed.add(edit.get()));
+            while (!delayed.isEmpty() && random.nextInt(5) < (delayed.size() > 4 ? 4 : 2)) {
+                int index = random.nextInt(delayed.size());
+                // A request whose reply is lost may arrive twice.
+                TransactionChanges edit = random.nextInt(4) == 0 ? delayed.get(index) : delayed.remove(index);
+                if (database.head.checkChanges(edit) instanceof ChangeCheck.Valid) {
+                    database.commitChanges(edit);
+                    assertEqualToScan(database.head);
+                }
+            }
+            if (random.nextInt(25) == 0) {
+                ProjectionBuild build = getProjection().getBuild();
+                database.head = Checkpoint.readState(
+                        database.storage, TestDatabase.PREFIX, Checkpoint.write(database.head, null).getRoot());
+                assertThat(getProjection().getBuild()).isEqualTo(build);
+            }
+        }
+        completeBuild();
+        assertThat(findReader(database.head)).isPresent();
+        assertEqualToScan(database.head);
+    }
+
+    @Test
+    void refusesADeltaThatDiffersFromItsWrite() {
+        Workspace update = insertRows(deleteKeys(database.beginTransaction(), LongStream.of(7)), createRows(LongStream.of(7)));
+        TransactionChanges bulk = deleteKeys(database.beginTransaction(), LongStream.range(0, 600)).toChanges();
+
+        assertRefused(update.toChanges(), ProjectionDelta.Builder::clearRemovedRows);
+        assertRefused(update.toChanges(), ProjectionDelta.Builder::clearColumnIds);
+        assertRefused(update.toChanges(), delta -> delta.setAddedRows(delta.getRemovedRows()));
+        assertRefused(bulk, ProjectionDelta.Builder::clearUploads);
+        assertRefused(bulk, delta -> delta.setUploadedRemovedRowCount(599));
+        assertThat(database.head.checkChanges(bulk)).isInstanceOf(ChangeCheck.Valid.class);
+    }
+
+    @Test
+    void keepsTheRunsOfABulkWriteAcrossOtherCommits() {
+        completeBuild();
+        ProjectionDeltas deltas = new ProjectionDeltas();
+        Workspace bulk = insertRows(
+                deleteKeys(database.beginTransaction(), LongStream.range(0, 600)),
+                createRows(LongStream.range(5000, 5600)));
+        ProjectionDelta first = bulk.toChanges(deltas).getWrites(0).getProjectionDelta();
+        database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.range(600, 700)));
+        database.commitRows(LongStream.range(9000, 9030));
+        database.commitChanges(database.prepareFlush());
+
+        Workspace extended = deleteKeys(bulk.rebase(database.head), LongStream.of(700, 5000, 9000));
+        TransactionChanges changes = extended.toChanges(deltas);
+
+        assertThat(first.getUploads(0).getRunsCount()).isBetween(1, 3);
+        assertThat(changes.getWrites(0).getProjectionDelta().getUploadsList()).isEqualTo(first.getUploadsList());
+        database.commitChanges(changes);
+        assertEqualToScan(database.head);
+    }
+
+    @Test
+    void countsPendingRowsAsTailUntilTheirRefresh() {
+        completeBuild();
+        assertThat(database.head.getTailBytes()).isZero();
+
+        database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.of(1, 2)));
+        assertThat(database.head.getTailBytes()).isPositive().isEqualTo(database.head.getTailBytes(TABLE_ID));
+        database.commitChanges(getProjection().writeRefresh());
+        assertThat(database.head.getTailBytes()).isZero();
+
+        database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.of(3)));
+        database.commitWorkspace(database.beginSchemaChange(new SchemaChange.DropRelation(TABLE_ID)));
+        assertThat(database.head.getTailBytes()).isZero();
+    }
+
+    private void assertRefused(TransactionChanges changes, UnaryOperator<ProjectionDelta.Builder> damage) {
+        TransactionChanges.Builder damaged = changes.toBuilder();
+        damaged.getWritesBuilder(0).setProjectionDelta(damage.apply(changes.getWrites(0).getProjectionDelta().toBuilder()));
+        assertFails(SqlState.INTERNAL_ERROR, () -> {
+            var _ = database.head.checkChanges(damaged.build());
+        });
+    }
+
+    /** Deletes a range of keys, and inserts some of them with another value. */
+    private Workspace stageWrite(Random random) {
+        long firstKey = random.nextInt(KEY_COUNT);
+        long endKey = firstKey + 1 + random.nextInt(random.nextInt(8) == 0 ? 300 : 35);
+        List<List<Long>> rows = LongStream.range(firstKey, endKey)
+                .filter(key -> key == firstKey || random.nextInt(10) > 0)
+                .mapToObj(key -> List.of(key, (long) random.nextInt(1000)))
+                .toList();
+        return insertRows(
+                deleteKeys(database.beginTransaction(), LongStream.range(firstKey, endKey)),
+                RowBatch.of(PLAIN.getColumnTypes(), rows));
+    }
+
+    private Optional<Supplier<TransactionChanges>> prepareEdit(Random random) {
+        ProjectionMaintenance projection = getProjection();
+        int choice = random.nextInt(20);
+        if (choice < 4) {
+            return Optional.of(projection::writeRefresh);
+        } else if (choice < 8) {
+            return projection.chooseMerge(Set.of()).flatMap(projection::findMergeStep);
+        } else if (choice < 10) {
+            // The policy merges the runs of a build only once there are many.
+            List<Long> runIds = projection.listRunIds().stream().filter(_ -> random.nextBoolean()).toList();
+            return projection.findMergeStep(RunMergePolicy.Merge.create(runIds));
+        }
+        return Optional.of(() -> choice < (projection.getBuild() == null ? 16 : 11)
+                ? createBuildStart()
+                : writeBuildStep(BuildOrder.values()[choice % 2]));
+    }
+
+    private TransactionChanges createBuildStart() {
+        baseStatesByVersion.put(database.head.getVersion(), database.head);
+        return getProjection().createBuildStart();
+    }
+
+    /** Starts a build if none is running. */
+    private TransactionChanges writeBuildStep(BuildOrder order) {
+        ProjectionBuild build = getProjection().getBuild();
+        return build == null
+                ? createBuildStart()
+                : getProjection().writeBuildStep(baseStatesByVersion.get(build.getBaseVersion()), order);
+    }
+
+    private void completeBuild() {
+        while (getProjection().needsBuild()) {
+            database.commitChanges(writeBuildStep(BuildOrder.OLDEST_FIRST));
+        }
+    }
+
+    private ProjectionMaintenance getProjection() {
+        return ProjectionMaintenance.listProjections(database.head, TABLE_ID).getFirst();
+    }
+
+    private static Optional<ProjectionReader> findReader(DatabaseState state) {
+        return ProjectionAccess.findReader(state, state.getTable(TABLE_ID), LAYOUT);
+    }
+
+    private void assertEqualToScan(DatabaseState state) {
+        findReader(state).ifPresent(reader -> {
+            ProjectionReader.Selection all = new ProjectionReader.Selection(
+                    new RowBatch(List.of(), 1), new long[] {Long.MIN_VALUE, Long.MAX_VALUE}, true);
+            List<List<Object>> entries = new ArrayList<>();
+            reader.readRows(all, List.of(1, 0), ProjectionReader.TimeOrder.UNORDERED, null)
+                    .readAllBatches()
+                    .forEach(batch -> IntStream.range(0, batch.rowCount()).forEach(index -> entries.add(batch.getRow(index))));
+            Set<List<Object>> expected = new HashSet<>(database.scanTable(state).values());
+            assertThat(entries).hasSize(expected.size());
+            assertThat(new HashSet<>(entries).equals(expected)).as("the entries equal the rows").isTrue();
+        });
+    }
+}
