@@ -49,12 +49,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The commits of a projection: their validation, and any order of stale edits. {@code -Dwharf.projection.seeds=N} runs more seeds. */
-class ProjectionStateTest {
+public class ProjectionStateTest {
     private static final TableDefinition PLAIN = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
     private static final TableDefinition PROJECTED = PLAIN.withIndexes(List.of(new IndexDefinition(
-                    "p", ProjectionDefinition.METHOD, List.of(IndexDefinition.Key.createValue(1, null)), List.of(0), null, List.of(0, 1))
+                    "p",
+                    ProjectionDefinition.METHOD,
+                    List.of(IndexDefinition.Key.createValue(1, null)),
+                    List.of(0),
+                    null,
+                    List.of(0, 1))
             .withProjection(new ProjectionDefinition(List.of(), List.of(), 0), List.of(0, 1))));
-    private static final ProjectionLayout LAYOUT = ProjectionLayout.listLayouts(PROJECTED).getFirst();
+    public static final ProjectionLayout LAYOUT =
+            ProjectionLayout.listLayouts(PROJECTED).getFirst();
     private static final int KEY_COUNT = 1500;
 
     private final Map<Long, DatabaseState> baseStatesByVersion = new HashMap<>();
@@ -103,7 +109,9 @@ class ProjectionStateTest {
             if (random.nextInt(25) == 0) {
                 ProjectionBuild build = getProjection().getBuild();
                 database.head = Checkpoint.readState(
-                        database.storage, TestDatabase.PREFIX, Checkpoint.write(database.head, null).getRoot());
+                        database.storage,
+                        TestDatabase.PREFIX,
+                        Checkpoint.write(database.head, null).getRoot());
                 assertThat(getProjection().getBuild()).isEqualTo(build);
             }
         }
@@ -114,8 +122,10 @@ class ProjectionStateTest {
 
     @Test
     void refusesADeltaThatDiffersFromItsWrite() {
-        Workspace update = insertRows(deleteKeys(database.beginTransaction(), LongStream.of(7)), createRows(LongStream.of(7)));
-        TransactionChanges bulk = deleteKeys(database.beginTransaction(), LongStream.range(0, 600)).toChanges();
+        Workspace update =
+                insertRows(deleteKeys(database.beginTransaction(), LongStream.of(7)), createRows(LongStream.of(7)));
+        TransactionChanges bulk = deleteKeys(database.beginTransaction(), LongStream.range(0, 600))
+                .toChanges();
 
         assertRefused(update.toChanges(), ProjectionDelta.Builder::clearRemovedRows);
         assertRefused(update.toChanges(), ProjectionDelta.Builder::clearColumnIds);
@@ -163,7 +173,8 @@ class ProjectionStateTest {
 
     private void assertRefused(TransactionChanges changes, UnaryOperator<ProjectionDelta.Builder> damage) {
         TransactionChanges.Builder damaged = changes.toBuilder();
-        damaged.getWritesBuilder(0).setProjectionDelta(damage.apply(changes.getWrites(0).getProjectionDelta().toBuilder()));
+        damaged.getWritesBuilder(0)
+                .setProjectionDelta(damage.apply(changes.getWrites(0).getProjectionDelta().toBuilder()));
         assertFails(SqlState.INTERNAL_ERROR, () -> {
             var _ = database.head.checkChanges(damaged.build());
         });
@@ -191,12 +202,14 @@ class ProjectionStateTest {
             return projection.chooseMerge(Set.of()).flatMap(projection::findMergeStep);
         } else if (choice < 10) {
             // The policy merges the runs of a build only once there are many.
-            List<Long> runIds = projection.listRunIds().stream().filter(_ -> random.nextBoolean()).toList();
+            List<Long> runIds = projection.listRunIds().stream()
+                    .filter(_ -> random.nextBoolean())
+                    .toList();
             return projection.findMergeStep(RunMergePolicy.Merge.create(runIds));
         }
         return Optional.of(() -> choice < (projection.getBuild() == null ? 16 : 11)
                 ? createBuildStart()
-                : writeBuildStep(BuildOrder.values()[choice % 2]));
+                : writeBuildStep(choice % 2 == 0 ? BuildOrder.OLDEST_FIRST : BuildOrder.NEWEST_FIRST));
     }
 
     private TransactionChanges createBuildStart() {
@@ -233,10 +246,13 @@ class ProjectionStateTest {
             List<List<Object>> entries = new ArrayList<>();
             reader.readRows(all, List.of(1, 0), ProjectionReader.TimeOrder.UNORDERED, null)
                     .readAllBatches()
-                    .forEach(batch -> IntStream.range(0, batch.rowCount()).forEach(index -> entries.add(batch.getRow(index))));
+                    .forEach(batch ->
+                            IntStream.range(0, batch.rowCount()).forEach(index -> entries.add(batch.getRow(index))));
             Set<List<Object>> expected = new HashSet<>(database.scanTable(state).values());
             assertThat(entries).hasSize(expected.size());
-            assertThat(new HashSet<>(entries).equals(expected)).as("the entries equal the rows").isTrue();
+            assertThat(new HashSet<>(entries).equals(expected))
+                    .as("the entries equal the rows")
+                    .isTrue();
         });
     }
 }

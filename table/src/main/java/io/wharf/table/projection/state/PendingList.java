@@ -1,51 +1,66 @@
 package io.wharf.table.projection.state;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
-import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.proto.PendingRows;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.pcollections.PVector;
 import org.pcollections.TreePVector;
 
 /**
  * The deltas of the small commits that no stored run of a projection has yet. They stay encoded, and have consecutive numbers. Immutable.
  *
- * <p>The list is divided from its start into <b>groups</b> of about equal weight. A refresh removes whole groups, and no run in memory
- * spans two, so the runs of the remaining groups stay usable.
+ * <p>A <b>block</b> of level n is {@code 4^n} deltas from a multiple of that number on. Its last delta holds its {@link PendingRuns.Memo},
+ * so all lists that have the block share its run, and two successors of one state do not.
  */
 final class PendingList {
-    private static final int OVERHEAD_BYTES_PER_DELTA = 256;
+    static final int MAX_LEVEL = 5;
 
-    /** A full group has this multiple of the rows that a commit may have inline. */
-    private static final int GROUP_ROW_FACTOR = 16;
+    private static final int OVERHEAD_BYTES_PER_DELTA = 400;
 
-    /** A delta weighs at least this fraction of a group, and its bytes count as rows of this size, which bounds the heap of a group. */
-    private static final int MAX_GROUP_DELTA_COUNT = 2048;
+    /** A refresh is due at this many deltas, or at this many bytes for each of its rows, however few rows there are. */
+    private static final int MAX_DELTA_COUNT = 2048;
 
     private static final int BYTES_PER_ROW = 64;
 
-    private final long firstNumber;
-    private final PVector<PendingRows> deltas;
-    private final long rowCount;
-    private final long sizeBytes;
-    private volatile @Nullable List<PendingRuns.Slice> slices;
+    /** A refresh that has fallen behind takes at most this multiple of the due rows. */
+    private static final int MAX_REFRESH_FACTOR = 16;
 
-    private PendingList(long firstNumber, PVector<PendingRows> deltas, long rowCount, long sizeBytes) {
+    /** The totals count all earlier deltas of the projection that this process has seen. {@code memos} is indexed by level. */
+    private record Delta(PendingRows rows, long earlierRowCount, long earlierBytes, List<PendingRuns.Memo> memos) {}
+
+    private final long firstNumber;
+    private final PVector<Delta> deltas;
+    private final long totalRowCount;
+    private final long totalBytes;
+    private final long sizeBytes;
+
+    private PendingList(long firstNumber, PVector<Delta> deltas, long totalRowCount, long totalBytes) {
         this.firstNumber = firstNumber;
         this.deltas = deltas;
-        this.rowCount = rowCount;
-        this.sizeBytes = sizeBytes;
+        this.totalRowCount = totalRowCount;
+        this.totalBytes = totalBytes;
+        sizeBytes = deltas.isEmpty() ? 0 : totalBytes - deltas.get(0).earlierBytes;
     }
 
     static PendingList createEmpty(long firstNumber) {
         return new PendingList(firstNumber, TreePVector.empty(), 0, 0);
+    }
+
+    static int getBlockSize(int level) {
+        return 1 << (2 * level);
+    }
+
+    /** Returns the highest level of a block that starts at {@code number}. */
+    static int findAlignedLevel(long number) {
+        return Math.min(MAX_LEVEL, Long.numberOfTrailingZeros(number) / 2);
     }
 
     long getFirstNumber() {
@@ -57,11 +72,15 @@ final class PendingList {
     }
 
     List<PendingRows> getDeltas() {
-        return deltas;
+        return Lists.transform(deltas, Delta::rows);
     }
 
     long getRowCount() {
-        return rowCount;
+        return countRows(firstNumber, getEndNumber());
+    }
+
+    long countRows(long fromNumber, long toNumber) {
+        return countEarlierRows(toNumber) - countEarlierRows(fromNumber);
     }
 
     /** Returns the heap of the deltas, which is the same on every node. */
@@ -69,62 +88,54 @@ final class PendingList {
         return sizeBytes;
     }
 
-    /** Returns the runs that {@link PendingRuns} has computed for this list, or null. */
-    @Nullable
-    List<PendingRuns.Slice> getSlices() {
-        return slices;
+    PendingRuns.Memo getMemo(long blockStart, int level) {
+        return getDelta(blockStart + getBlockSize(level) - 1).memos.get(level);
     }
 
-    void setSlices(List<PendingRuns.Slice> computed) {
-        slices = computed;
-    }
-
-    PendingRows getDelta(long number) {
-        return deltas.get(Math.toIntExact(number - firstNumber));
-    }
-
-    PendingList appendDelta(PendingRows delta) {
+    PendingList appendDelta(PendingRows rows) {
+        long rowCount = countRows(rows.getRemovedRows());
+        for (ByteString added : rows.getAddedRowsList()) {
+            rowCount += countRows(added);
+        }
+        List<PendingRuns.Memo> memos = Stream.generate(PendingRuns.Memo::new)
+                .limit(findAlignedLevel(getEndNumber() + 1) + 1)
+                .toList();
         return new PendingList(
                 firstNumber,
-                deltas.plus(delta),
-                rowCount + countRows(delta),
-                sizeBytes + OVERHEAD_BYTES_PER_DELTA + delta.getSerializedSize());
+                deltas.plus(new Delta(rows, totalRowCount, totalBytes, memos)),
+                totalRowCount + rowCount,
+                totalBytes + OVERHEAD_BYTES_PER_DELTA + rows.getSerializedSize());
     }
 
     /** Returns the deltas from {@code newFirstNumber} on. */
     PendingList removePrefix(long newFirstNumber) {
-        PendingList remaining = createEmpty(newFirstNumber);
+        PVector<Delta> remaining = TreePVector.empty();
         for (long number = newFirstNumber; number < getEndNumber(); number++) {
-            remaining = remaining.appendDelta(getDelta(number));
+            remaining = remaining.plus(getDelta(number));
         }
-        return remaining;
+        return new PendingList(newFirstNumber, remaining, totalRowCount, totalBytes);
     }
 
-    static long getGroupWeight(TableStorage storage) {
-        return (long) GROUP_ROW_FACTOR * storage.getOptions().inlineRowLimit();
+    boolean isRefreshDue(long dueRowCount) {
+        return getRowCount() >= dueRowCount
+                || deltas.size() >= MAX_DELTA_COUNT
+                || sizeBytes - (long) OVERHEAD_BYTES_PER_DELTA * deltas.size() >= BYTES_PER_ROW * dueRowCount;
     }
 
-    long computeWeight(long number, long groupWeight) {
-        PendingRows delta = getDelta(number);
-        return Math.max(
-                countRows(delta),
-                Math.max(groupWeight / MAX_GROUP_DELTA_COUNT, delta.getSerializedSize() / BYTES_PER_ROW));
-    }
-
-    /** Returns the end of the last full group among the first {@code maxGroupCount}, or the first number if none is full. */
-    long findGroupEnd(long groupWeight, int maxGroupCount) {
-        long endNumber = firstNumber;
-        long weight = 0;
-        int groupCount = 0;
-        for (long number = firstNumber; number < getEndNumber() && groupCount < maxGroupCount; number++) {
-            weight += computeWeight(number, groupWeight);
-            if (weight >= groupWeight) {
-                endNumber = number + 1;
-                weight = 0;
-                groupCount++;
-            }
+    /** Returns where the next refresh ends. One that is due ends at the start of a large block, so that queries read few runs afterwards. */
+    long chooseRefreshEnd(long dueRowCount) {
+        long endNumber = getEndNumber();
+        if (!isRefreshDue(dueRowCount)) {
+            return endNumber;
         }
-        return endNumber;
+        while (endNumber - firstNumber > 1 && countRows(firstNumber, endNumber) > MAX_REFRESH_FACTOR * dueRowCount) {
+            endNumber = (firstNumber + endNumber) / 2;
+        }
+        int level = MAX_LEVEL;
+        while (endNumber % getBlockSize(level) > (endNumber - firstNumber) / 3) {
+            level--;
+        }
+        return endNumber - endNumber % getBlockSize(level);
     }
 
     /** Returns the input columns of {@code layout} in the deltas from {@code fromNumber} to before {@code toNumber}. */
@@ -133,7 +144,7 @@ final class PendingList {
         List<RowBatch> added = new ArrayList<>();
         List<RowBatch> removed = new ArrayList<>();
         for (long number = fromNumber; number < toNumber; number++) {
-            PendingRows delta = getDelta(number);
+            PendingRows delta = getDelta(number).rows;
             delta.getAddedRowsList().forEach(rows -> added.add(RowBatchEncoding.decodeRows(rows, types)));
             if (!delta.getRemovedRows().isEmpty()) {
                 removed.add(RowBatchEncoding.decodeRows(delta.getRemovedRows(), types));
@@ -147,11 +158,11 @@ final class PendingList {
         return rows.isEmpty() ? 0 : RowBatchEncoding.readRowCount(rows);
     }
 
-    private static long countRows(PendingRows delta) {
-        long deltaRowCount = countRows(delta.getRemovedRows());
-        for (ByteString rows : delta.getAddedRowsList()) {
-            deltaRowCount += countRows(rows);
-        }
-        return deltaRowCount;
+    private long countEarlierRows(long number) {
+        return number == getEndNumber() ? totalRowCount : getDelta(number).earlierRowCount;
+    }
+
+    private Delta getDelta(long number) {
+        return deltas.get(Math.toIntExact(number - firstNumber));
     }
 }

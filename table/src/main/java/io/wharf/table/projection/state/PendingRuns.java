@@ -3,7 +3,7 @@ package io.wharf.table.projection.state;
 import io.wharf.table.TableStorage;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.run.MemoryRun;
-import io.wharf.table.proto.PendingRows;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,176 +11,110 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the pending lists of one projection into runs in memory, when a query needs them. Successive snapshots share the runs, so a query
- * sorts only the commits since the last one. The runs of a group are merged like the digits of a binary counter. Thread-safe.
+ * Turns a pending list into runs in memory, one for each of its largest blocks. A node computes the run of a block once, for the snapshots
+ * of all ages. A query sorts only the small blocks that no other has sorted. It leaves each merge to the background, and reads the smaller
+ * blocks meanwhile.
  */
-final class PendingRuns {
-    /** A larger merge runs in the background, so that no query waits for it. */
-    private static final int MAX_FOREGROUND_ENTRY_COUNT = 8192;
+record PendingRuns(TableStorage storage, ProjectionLayout layout, PendingList pending) {
+    /** A block with at most this many rows is sorted, instead of merged from smaller ones. */
+    private static final int MAX_SORTED_ROW_COUNT = 1024;
 
-    /**
-     * The run of consecutive deltas.
-     *
-     * @param lastDelta identifies all of them by its identity, since two successors of one state may use the same numbers
-     */
-    record Slice(long firstNumber, long endNumber, PendingRows lastDelta, long weight, MemoryRun run) {
-        @SuppressWarnings("ReferenceEquality")
-        boolean belongsTo(PendingList pending) {
-            return endNumber <= pending.getEndNumber() && pending.getDelta(endNumber - 1) == lastDelta;
+    /** A larger block is about to be refreshed, and is not merged. */
+    private static final int MAX_MERGED_ROW_COUNT = 1 << 18;
+
+    /** The run of one block. Soft, since the memory pool counts only the deltas. Thread-safe. */
+    static final class Memo {
+        private final ReentrantLock lock = new ReentrantLock();
+        private final AtomicBoolean isScheduled = new AtomicBoolean();
+        private volatile @Nullable SoftReference<MemoryRun> run;
+
+        private @Nullable MemoryRun findRun() {
+            SoftReference<MemoryRun> reference = run;
+            return reference == null ? null : reference.get();
         }
     }
 
-    private final ReentrantLock lock = new ReentrantLock();
-    private final AtomicBoolean isMerging = new AtomicBoolean();
-
-    /** The slices of the newest list that a query has read, and of the one before. */
-    private volatile List<Slice> latest = List.of();
-
-    private volatile List<Slice> previous = List.of();
-    private volatile @Nullable Slice merged;
-
-    /** Returns runs whose sum is that of {@code pending}. */
-    List<MemoryRun> getRuns(TableStorage storage, ProjectionLayout layout, PendingList pending) {
-        List<Slice> slices = pending.getSlices();
-        if (slices == null) {
-            // An old snapshot may need a whole group, for which the queries of new ones must not wait.
-            slices = isOlderThanLatest(pending)
-                    ? computeSlices(storage, layout, pending, false)
-                    : advanceLatest(storage, layout, pending);
-            pending.setSlices(slices);
-        }
-        return slices.stream().map(Slice::run).toList();
-    }
-
-    /** Releases the runs of the deltas before {@code number}, on a node whose queries no longer read the projection. */
-    void releaseBefore(long number) {
-        List<Slice> slices = latest;
-        if (!slices.isEmpty() && slices.getLast().endNumber <= number) {
-            latest = List.of();
-            previous = List.of();
-            merged = null;
+    private record Block(long start, int level, Memo memo) {
+        long getEnd() {
+            return start + PendingList.getBlockSize(level);
         }
     }
 
-    private boolean isOlderThanLatest(PendingList pending) {
-        List<Slice> slices = latest;
-        return !slices.isEmpty() && pending.getEndNumber() < slices.getLast().endNumber;
+    /** Returns runs whose sum is that of the list. */
+    List<MemoryRun> getRuns() {
+        List<MemoryRun> runs = new ArrayList<>();
+        List<Block> busyBlocks = new ArrayList<>(0);
+        for (long start = pending.getFirstNumber(); start < pending.getEndNumber(); ) {
+            int level = PendingList.findAlignedLevel(start);
+            while (start + PendingList.getBlockSize(level) > pending.getEndNumber()) {
+                level--;
+            }
+            collectRuns(getBlock(start, level), runs, busyBlocks);
+            start += PendingList.getBlockSize(level);
+        }
+        busyBlocks.forEach(block -> runs.add(awaitRun(block)));
+        return runs;
     }
 
-    private List<Slice> advanceLatest(TableStorage storage, ProjectionLayout layout, PendingList pending) {
-        lock.lock();
+    /** It skips the blocks that others are sorting, so concurrent queries on a new node divide the work. */
+    private void collectRuns(Block block, List<MemoryRun> runs, List<Block> busyBlocks) {
+        MemoryRun run = block.memo.findRun();
+        if (run != null) {
+            runs.add(run);
+        } else if (!isSorted(block)) {
+            listChildren(block).forEach(child -> collectRuns(child, runs, busyBlocks));
+            scheduleMerge(block);
+        } else if (block.memo.lock.isLocked()) {
+            busyBlocks.add(block);
+        } else {
+            runs.add(awaitRun(block));
+        }
+    }
+
+    private void scheduleMerge(Block block) {
+        if (pending.countRows(block.start, block.getEnd()) <= MAX_MERGED_ROW_COUNT
+                && !block.memo.isScheduled.getAndSet(true)) {
+            var _ = storage.getComputeWorkers()
+                    .submitTask(() -> awaitRun(block))
+                    .whenComplete((_, _) -> block.memo.isScheduled.set(false));
+        }
+    }
+
+    /** Computes the run unless another thread does. If that thread fails or is cancelled, the next one starts again. */
+    private MemoryRun awaitRun(Block block) {
+        block.memo.lock.lock();
         try {
-            List<Slice> slices = pending.getSlices();
-            if (slices == null) {
-                boolean isNewest = !isOlderThanLatest(pending);
-                slices = computeSlices(storage, layout, pending, isNewest);
-                pending.setSlices(slices);
-                if (isNewest) {
-                    previous = latest;
-                    latest = slices;
-                }
+            MemoryRun run = block.memo.findRun();
+            if (run == null) {
+                run = isSorted(block)
+                        ? pending.decodeRows(layout, block.start, block.getEnd())
+                                .createRun(layout)
+                        : MemoryRun.mergeRuns(
+                                layout.getShape(),
+                                listChildren(block).stream().map(this::awaitRun).toList());
+                block.memo.run = new SoftReference<>(run);
             }
-            return slices;
+            return run;
         } finally {
-            lock.unlock();
+            block.memo.lock.unlock();
         }
     }
 
-    private List<Slice> computeSlices(
-            TableStorage storage, ProjectionLayout layout, PendingList pending, boolean mergesSlices) {
-        List<Slice> known = new ArrayList<>(latest);
-        known.addAll(previous);
-        Slice mergedSlice = merged;
-        if (mergedSlice != null) {
-            known.add(mergedSlice);
-        }
-        long groupWeight = PendingList.getGroupWeight(storage);
-        List<Slice> slices = new ArrayList<>();
-        int groupStartIndex = 0;
-        long weight = 0;
-        for (long number = pending.getFirstNumber(); number < pending.getEndNumber(); ) {
-            Slice slice = findLongestSlice(known, pending, number);
-            slice = slice != null ? slice : createSlice(layout, pending, number, groupWeight - weight, groupWeight);
-            slices.add(slice);
-            number = slice.endNumber;
-            weight += slice.weight;
-            if (weight >= groupWeight) {
-                groupStartIndex = slices.size();
-                weight = 0;
-            }
-        }
-        if (mergesSlices) {
-            mergeLastSlices(storage, layout, slices.subList(groupStartIndex, slices.size()));
-        }
-        return List.copyOf(slices);
+    private boolean isSorted(Block block) {
+        return block.level == 0 || pending.countRows(block.start, block.getEnd()) <= MAX_SORTED_ROW_COUNT;
     }
 
-    private static @Nullable Slice findLongestSlice(List<Slice> known, PendingList pending, long firstNumber) {
-        Slice longest = null;
-        for (Slice slice : known) {
-            if (slice.firstNumber == firstNumber
-                    && (longest == null || slice.endNumber > longest.endNumber)
-                    && slice.belongsTo(pending)) {
-                longest = slice;
-            }
+    private List<Block> listChildren(Block block) {
+        List<Block> children = new ArrayList<>(4);
+        for (long start = block.start;
+                start < block.getEnd();
+                start = children.getLast().getEnd()) {
+            children.add(getBlock(start, block.level - 1));
         }
-        return longest;
+        return children;
     }
 
-    /** The slice ends with the list, or with the delta that brings it to {@code maxWeight}. */
-    private static Slice createSlice(
-            ProjectionLayout layout, PendingList pending, long firstNumber, long maxWeight, long groupWeight) {
-        long endNumber = firstNumber;
-        long weight = 0;
-        while (endNumber < pending.getEndNumber() && weight < maxWeight) {
-            weight += pending.computeWeight(endNumber++, groupWeight);
-        }
-        return new Slice(
-                firstNumber,
-                endNumber,
-                pending.getDelta(endNumber - 1),
-                weight,
-                pending.decodeRows(layout, firstNumber, endNumber).createRun(layout));
-    }
-
-    /** Merges the longest suffix of {@code group} whose first slice is at most as large as the others together. */
-    private void mergeLastSlices(TableStorage storage, ProjectionLayout layout, List<Slice> group) {
-        int foregroundIndex = group.size();
-        int backgroundIndex = group.size();
-        long entryCount = 0;
-        for (int index = group.size() - 1; index >= 0; index--) {
-            long sliceEntryCount = Math.max(1, group.get(index).run.getEntryCount());
-            if (sliceEntryCount <= entryCount) {
-                backgroundIndex = index;
-                foregroundIndex = entryCount + sliceEntryCount <= MAX_FOREGROUND_ENTRY_COUNT ? index : foregroundIndex;
-            }
-            entryCount += sliceEntryCount;
-        }
-        if (backgroundIndex < foregroundIndex) {
-            if (isMerging.compareAndSet(false, true)) {
-                List<Slice> inputs = List.copyOf(group.subList(backgroundIndex, group.size()));
-                var _ = storage.getComputeWorkers()
-                        .submitTask(() -> mergeSlices(layout, inputs))
-                        .whenComplete((slice, _) -> {
-                            merged = slice;
-                            isMerging.set(false);
-                        });
-            }
-        } else if (foregroundIndex < group.size()) {
-            List<Slice> inputs = group.subList(foregroundIndex, group.size());
-            Slice slice = mergeSlices(layout, inputs);
-            inputs.clear();
-            group.add(slice);
-        }
-    }
-
-    private static Slice mergeSlices(ProjectionLayout layout, List<Slice> inputs) {
-        return new Slice(
-                inputs.getFirst().firstNumber,
-                inputs.getLast().endNumber,
-                inputs.getLast().lastDelta,
-                inputs.stream().mapToLong(Slice::weight).sum(),
-                MemoryRun.mergeRuns(
-                        layout.getShape(), inputs.stream().map(Slice::run).toList()));
+    private Block getBlock(long start, int level) {
+        return new Block(start, level, pending.getMemo(start, level));
     }
 }

@@ -64,7 +64,7 @@ public final class ProjectionAccess {
             }
             runs.add(uncommitted.get().createRun(projection.layout()));
         }
-        runs.addAll(projection.pendingRuns().getRuns(storage, projection.layout(), projection.pending()));
+        runs.addAll(new PendingRuns(storage, projection.layout(), projection.pending()).getRuns());
         return Optional.of(new RunReader(storage, projection.layout().getShape(), runs));
     }
 

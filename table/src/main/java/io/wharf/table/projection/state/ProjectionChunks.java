@@ -130,7 +130,6 @@ public final class ProjectionChunks {
                 pending,
                 !record.getIsIncomplete(),
                 record.hasBuild() ? record.getBuild() : null,
-                record.getEditCount(),
-                empty.pendingRuns());
+                record.getEditCount());
     }
 }

@@ -87,7 +87,6 @@ public final class ProjectionEdits {
     }
 
     private static StoredProjection applyRefresh(StoredProjection projection, ProjectionEdit edit) {
-        projection.pendingRuns().releaseBefore(projection.pending().getFirstNumber());
         StoredProjection refreshed = projection.withContent(
                 projection.runs().addRuns(edit.getRunsList()),
                 projection.pending().removePrefix(edit.getRefresh().getEndNumber()));

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * them conflicts with a write.
  */
 public final class ProjectionMaintenance {
-    private static final int MAX_REFRESHED_GROUP_COUNT = 16;
+    /** A refresh is due at this multiple of the rows that a commit may have inline. */
+    private static final int REFRESH_ROW_FACTOR = 16;
 
     /** Bounds the work that a restart discards. */
     private static final int BUILD_FILES_PER_THREAD = 4;
@@ -103,16 +104,13 @@ public final class ProjectionMaintenance {
 
     /** Returns whether enough rows are pending for a run. */
     public boolean isRefreshDue() {
-        return projection.pending().findGroupEnd(PendingList.getGroupWeight(state.getStorage()), 1)
-                > projection.pending().getFirstNumber();
+        return projection.pending().isRefreshDue(getDueRowCount());
     }
 
-    /** Uploads the run of the full groups of pending rows, or of all pending rows if no group is full. */
+    /** Uploads the run of most pending rows, or of all if no refresh is due. */
     public TransactionChanges writeRefresh() {
         PendingList pending = projection.pending();
-        long groupEnd = pending.findGroupEnd(PendingList.getGroupWeight(state.getStorage()), MAX_REFRESHED_GROUP_COUNT);
-        long endNumber =
-                Math.min(projection.getRefreshLimit(), groupEnd > pending.getFirstNumber() ? groupEnd : Long.MAX_VALUE);
+        long endNumber = Math.min(projection.getRefreshLimit(), pending.chooseRefreshEnd(getDueRowCount()));
         ProjectionEdit.Builder edit =
                 ProjectionEdit.newBuilder().addAllRuns(writePendingRows(state.getUploadScope(), projection, endNumber));
         edit.getRefreshBuilder().setFirstNumber(pending.getFirstNumber()).setEndNumber(endNumber);
@@ -230,6 +228,10 @@ public final class ProjectionMaintenance {
         }
         rows.removeIf(range -> range.rowCount() == 0);
         return rows;
+    }
+
+    private long getDueRowCount() {
+        return (long) REFRESH_ROW_FACTOR * state.getStorage().getOptions().inlineRowLimit();
     }
 
     private long getStepRowCount() {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param isComplete whether the content equals the table. Otherwise it does so after a build
  * @param build the unfinished build, if any
  * @param editCount the number of {@link ProjectionEdits} so far
- * @param pendingRuns a cache that all versions share
  */
 record StoredProjection(
         ProjectionLayout layout,
@@ -21,8 +20,7 @@ record StoredProjection(
         PendingList pending,
         boolean isComplete,
         @Nullable ProjectionBuild build,
-        long editCount,
-        PendingRuns pendingRuns) {
+        long editCount) {
     /** What the end of the build does with a run. No merge has inputs of different roles. */
     enum RunRole {
         KEPT,
@@ -31,22 +29,21 @@ record StoredProjection(
     }
 
     static StoredProjection createEmpty(ProjectionLayout layout, boolean isComplete) {
-        return new StoredProjection(
-                layout, StoredRuns.EMPTY, PendingList.createEmpty(0), isComplete, null, 0, new PendingRuns());
+        return new StoredProjection(layout, StoredRuns.EMPTY, PendingList.createEmpty(0), isComplete, null, 0);
     }
 
     StoredProjection withLayout(ProjectionLayout newLayout) {
-        return new StoredProjection(newLayout, runs, pending, isComplete, build, editCount, pendingRuns);
+        return new StoredProjection(newLayout, runs, pending, isComplete, build, editCount);
     }
 
     StoredProjection withContent(StoredRuns newRuns, PendingList newPending) {
-        return new StoredProjection(layout, newRuns, newPending, isComplete, build, editCount, pendingRuns);
+        return new StoredProjection(layout, newRuns, newPending, isComplete, build, editCount);
     }
 
     /** Ends the build if {@code newBuild} has no remaining row ids. */
     StoredProjection withBuild(ProjectionBuild newBuild) {
         if (newBuild.getFirstRowId() < newBuild.getEndRowId()) {
-            return new StoredProjection(layout, runs, pending, isComplete, newBuild, editCount, pendingRuns);
+            return new StoredProjection(layout, runs, pending, isComplete, newBuild, editCount);
         }
         return new StoredProjection(
                 layout,
@@ -54,8 +51,7 @@ record StoredProjection(
                 pending.removePrefix(Math.max(pending.getFirstNumber(), newBuild.getReplacedEndNumber())),
                 true,
                 null,
-                editCount,
-                pendingRuns);
+                editCount);
     }
 
     boolean needsBuild() {
@@ -87,6 +83,6 @@ record StoredProjection(
     }
 
     StoredProjection countEdit() {
-        return new StoredProjection(layout, runs, pending, isComplete, build, editCount + 1, pendingRuns);
+        return new StoredProjection(layout, runs, pending, isComplete, build, editCount + 1);
     }
 }
