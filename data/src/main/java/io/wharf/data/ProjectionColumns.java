@@ -8,11 +8,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the columns of a projection's entries from its definition. Their order is part of the stored format. Immutable. */
 public final class ProjectionColumns {
     /** A stored measure. {@code function} is count, sum, min or max. */
     public record Measure(String function, int columnIndex) {}
+
+    /** Returns the months, days or microseconds of an interval, by the index of that field. Intervals are summed by field. */
+    public static final String INTERVAL_FIELD_FUNCTION = "wharf_interval_field";
+
+    public static final int INTERVAL_FIELD_COUNT = 3;
 
     private static final Set<TypeKind> INTEGER_KINDS = Set.of(TypeKind.SMALLINT, TypeKind.INTEGER, TypeKind.BIGINT);
     private static final Set<TypeKind> TIME_KINDS = Set.of(TypeKind.TIMESTAMPTZ, TypeKind.TIMESTAMP, TypeKind.DATE);
@@ -49,7 +55,18 @@ public final class ProjectionColumns {
         if (groupings.isEmpty()) {
             groupings.add(List.of());
         }
-        projection.measures().forEach(this::addMeasure);
+        for (ProjectionDefinition.Measure measure : projection.measures()) {
+            if (!measure.sumsIntervals()) {
+                addMeasure(measure, measure.argument());
+            }
+            for (int fieldIndex = 0; measure.sumsIntervals() && fieldIndex < INTERVAL_FIELD_COUNT; fieldIndex++) {
+                String argumentSql = formatValue(Objects.requireNonNull(measure.argument()));
+                addMeasure(
+                        measure,
+                        IndexDefinition.Key.createValue(
+                                0, INTERVAL_FIELD_FUNCTION + "(" + argumentSql + ", " + fieldIndex + ")"));
+            }
+        }
     }
 
     private int addValue(IndexDefinition.Key value) {
@@ -60,8 +77,8 @@ public final class ProjectionColumns {
     }
 
     /** A measure with a filter is the measure of a column that is NULL in the other rows. Every total has the row count. */
-    private void addMeasure(ProjectionDefinition.Measure measure) {
-        IndexDefinition.Key value = measure.argument();
+    private void addMeasure(ProjectionDefinition.Measure measure, IndexDefinition.@Nullable Key argument) {
+        IndexDefinition.Key value = argument;
         if (measure.filterSql() != null) {
             value = IndexDefinition.Key.createValue(
                     0,
@@ -142,7 +159,7 @@ public final class ProjectionColumns {
                         "the argument of " + measure.function,
                         measure.columnIndex,
                         types,
-                        "Totals hold sums of integers and numerics, and extremes of numbers and times. "
+                        "Totals hold sums of integers, numerics and intervals, and extremes of numbers, times and intervals. "
                                 + "For other aggregates, list the column in INCLUDE.");
             }
         }
@@ -157,7 +174,8 @@ public final class ProjectionColumns {
             default ->
                 type.getVectorKind() == VectorKind.LONG
                         || type.getVectorKind() == VectorKind.DOUBLE
-                        || type.kind() == TypeKind.NUMERIC;
+                        || type.kind() == TypeKind.NUMERIC
+                        || type.kind() == TypeKind.INTERVAL;
         };
     }
 

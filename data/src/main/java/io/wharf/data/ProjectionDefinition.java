@@ -21,11 +21,17 @@ public record ProjectionDefinition(
      *
      * @param function count, sum, avg, min or max
      * @param argument null for {@code count(*)}
+     * @param sumsIntervals whether it is the sum or average of intervals
      */
     public record Measure(
             String function,
             IndexDefinition.@Nullable Key argument,
-            @Nullable String filterSql) {}
+            @Nullable String filterSql,
+            boolean sumsIntervals) {
+        public Measure(String function, IndexDefinition.@Nullable Key argument) {
+            this(function, argument, null, false);
+        }
+    }
 
     ProjectionDefinition mapColumns(UnaryOperator<Integer> idMapper, UnaryOperator<String> sqlMapper) {
         return new ProjectionDefinition(
@@ -38,7 +44,8 @@ public record ProjectionDefinition(
                         .map(measure -> new Measure(
                                 measure.function,
                                 measure.argument == null ? null : measure.argument.mapColumns(idMapper, sqlMapper),
-                                measure.filterSql == null ? null : sqlMapper.apply(measure.filterSql)))
+                                measure.filterSql == null ? null : sqlMapper.apply(measure.filterSql),
+                                measure.sumsIntervals))
                         .toList(),
                 expressionHash);
     }

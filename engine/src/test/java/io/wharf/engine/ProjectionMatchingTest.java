@@ -51,6 +51,11 @@ class ProjectionMatchingTest extends ProjectionTestBase {
             ((doc ->> 'zone'), at) INCLUDE (id) | SELECT id FROM events WHERE doc ->> 'zone' = 'z1' ORDER BY at LIMIT 2 | ordered entries.*
             (at) WITH (groups = 'doc ->> ''zone''') | SELECT doc ->> 'zone', count(*) FROM events GROUP BY 1 | totals
             (at) WITH (measures = 'sum(amount * pieces)') | SELECT avg(amount * pieces) FROM events | totals
+            (at) WITH (groups = 'kind', measures = 'avg(at - day), max(at - day)') | SELECT avg(at - day), sum(CASE WHEN kind = 1 THEN at - day END), max(at - day) FROM events | totals
+            (at) WITH (measures = 'sum(age(at, day)) FILTER (WHERE kind = 1)') | SELECT avg(age(at, day)) FILTER (WHERE kind = 1) FROM events | totals
+            (at) WITH (measures = 'avg(at - day)') | SELECT avg(at - day) FROM events WHERE at < '2000-01-01' | totals
+            (at) WITH (measures = 'sum(100 / pieces) FILTER (WHERE pieces > 0)') | SELECT avg(100 / pieces) FILTER (WHERE pieces > 0) FROM events | totals
+            (at) WITH (groups = 'pieces') | SELECT sum(100 / pieces) FILTER (WHERE pieces > 0) FROM events | totals
             (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces > 1 | totals
             (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces = 3 | entries
             """)
@@ -90,6 +95,44 @@ class ProjectionMatchingTest extends ProjectionTestBase {
                         "SELECT id FROM events WHERE tenant = 't1' AND kind IN (1, 2)", "by_tenant: entries",
                         "SELECT id FROM events WHERE tenant = 't1' AND pieces = 0", "empty: entries")
                 .forEach((sql, expectedSource) -> assertAnswer(local, sql, expectedSource));
+    }
+
+    @Test
+    void leavesASelectiveSearchToAnotherIndex() {
+        local.execute("""
+                CREATE INDEX p ON events USING projection (tenant, at) INCLUDE (code, pieces);
+                CREATE INDEX by_code ON events (code);
+                CREATE INDEX by_pieces ON events (pieces)""");
+        cluster.compactTables(databaseName);
+        advanceIndexes("events", 100);
+        assertAnswer(local, "SELECT at FROM events WHERE tenant = 't1' AND code = 'c11'", "");
+        assertAnswer(local, "SELECT at FROM events WHERE tenant = 't1' AND pieces IN (1, 2)", "p: entries");
+    }
+
+    @Test
+    void servesPartitionsEnumsGeneratedColumnsAndPastVersions() {
+        local.execute("""
+                CREATE TYPE stage AS ENUM ('open', 'done', 'billed');
+                CREATE TABLE parts (owner uuid, code char(3), day date, stage stage, size int, stored int GENERATED ALWAYS AS (size * 2) STORED,
+                    virtual int GENERATED ALWAYS AS (size % 3) VIRTUAL) PARTITION BY RANGE (day);
+                CREATE TABLE early PARTITION OF parts FOR VALUES FROM ('2024-01-01') TO ('2024-02-01');
+                CREATE TABLE late PARTITION OF parts DEFAULT;
+                CREATE INDEX p ON parts USING projection (owner, code, day) WITH (groups = 'stage; virtual', measures = 'sum(stored)');
+                INSERT INTO parts SELECT md5(tenant)::uuid, kind, day, (enum_range(NULL::stage))[1 + pieces], id FROM events""");
+        String version = local.queryValue("SELECT current_version FROM wharf_history");
+        local.execute("DELETE FROM parts WHERE size % 4 = 0");
+        String condition = " WHERE owner = md5('t1')::uuid AND code = '3 '";
+        for (String table : List.of("parts", "early", "parts FOR VERSION AS OF " + version)) {
+            assertAnswer(
+                    local,
+                    "SELECT stage, sum(stored) FROM " + table + condition + " GROUP BY 1 ORDER BY 1 LIMIT 9",
+                    "p: totals");
+            assertAnswer(
+                    local,
+                    "SELECT max(stage), count(*) FROM " + table + condition + " AND stage > 'open'",
+                    "p: totals");
+            assertAnswer(local, "SELECT virtual, count(*) FROM " + table + condition + " GROUP BY 1", "p: totals");
+        }
     }
 
     @Test
@@ -146,16 +189,16 @@ class ProjectionMatchingTest extends ProjectionTestBase {
         assertThat(reader.query("SELECT count(*) FROM events WHERE tenant = 't2'"))
                 .containsExactly("0");
         assertSameAsScan(reader, "SELECT at FROM events WHERE 6 / kind > 0 ORDER BY at DESC LIMIT 3");
-        // EXPLAIN hides the plan from this role, so only the reads show that the projection answers.
-        cluster.compactTables(databaseName);
+        // EXPLAIN hides the plan from this role, so only the first reads of the other node show that the projection
+        // answers.
+        TestSession remoteReader = openSession(1, "projection_reader");
+        remoteReader.execute("SET read_consistency = strong; SET app.tenant = 't1'");
         Set<String> readKeys = ConcurrentHashMap.newKeySet();
         cluster.beforeRead = readKeys::add;
-        String sql = "SELECT at::date, count(*) FROM events WHERE 6 / kind > 0 GROUP BY 1 ORDER BY 1";
-        var _ = reader.query(sql);
-        assertThat(readKeys).noneMatch(key -> key.endsWith(".parquet"));
-        assertSameAsScan(reader, sql);
+        assertSameAsScan(
+                remoteReader, "SELECT at::date, count(*) FROM events WHERE 6 / kind > 0 GROUP BY 1 ORDER BY 1");
         cluster.beforeRead = _ -> {};
-        assertThat(readKeys).anyMatch(key -> key.endsWith(".parquet"));
+        assertThat(readKeys).anyMatch(key -> key.endsWith(".projection"));
     }
 
     @Test

@@ -69,6 +69,7 @@ class ProjectionQueryTest extends ProjectionTestBase {
                     + "JOIN {join} s.status = v.name WHERE {where} GROUP BY 1",
             "SELECT d, {measures} FROM {days} LEFT JOIN {join} date_trunc('day', s.at) = d AND {where} GROUP BY 1",
             "SELECT d, {measures} FROM {days} LEFT JOIN {join} s.at >= d AND s.at < d + interval '2 days' AND {where} GROUP BY 1",
+            "SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY s.carrier_id DESC), {measures} FROM {from}",
             "SELECT DISTINCT s.status FROM {from}",
             "SELECT k.id, (SELECT sum(s.charge) FROM {from} AND s.carrier_id = k.id) FROM carriers k");
 
@@ -78,6 +79,8 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "SELECT s.status, percentile_cont(ARRAY[0, 0.25, 1]) WITHIN GROUP (ORDER BY s.weight DESC), sum(s.score) "
                     + "FROM {from} GROUP BY 1",
             "SELECT {measures} FROM {from} AND s.weight % 3 = 1",
+            "SELECT s.weight, {measures} FROM {from} GROUP BY 1",
+            "SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY s.charge), min(s.weight) FROM {from} AND s.status <> 'new'",
             "SELECT s.id, s.at, s.charge FROM {from} AND s.weight > 300",
             "SELECT s.id, rank() OVER (ORDER BY s.weight) FROM {from}",
             "SELECT s.id, s.charge FROM {from} ORDER BY s.charge DESC, s.id LIMIT 7",

@@ -9,6 +9,7 @@ import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.summary.SummaryCache;
 import io.wharf.optimizer.placement.ExpressionPlacement;
+import io.wharf.optimizer.rewrite.IntervalSums;
 import io.wharf.optimizer.rewrite.JsonbEquality;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFile;
@@ -64,7 +65,8 @@ public final class LocalExecutor implements AutoCloseable {
     /** Returns null if {@code plan} has no local form. */
     public @Nullable PhysicalPlan compileQuery(Plan plan) {
         try {
-            Plan rewritten = JsonbEquality.rewritePlan(ExpressionPlacement.placeForLazyExecution(plan));
+            Plan rewritten = IntervalSums.rewritePlan(
+                    JsonbEquality.rewritePlan(ExpressionPlacement.placeForLazyExecution(plan)));
             return new LocalQuery(rewritten, () -> new Planner(rewritten, columns, summaries, general), columns);
         } catch (FallbackException e) {
             LOGGER.debug("The query has no local form: {}", e.getMessage());

@@ -93,12 +93,12 @@ final class ProjectionBinder {
     /** The sum of each included integer or numeric column that is no identifier. */
     private List<ProjectionDefinition.Measure> listDefaultMeasures() {
         return Stream.concat(
-                        Stream.of(new ProjectionDefinition.Measure("count", null, null)),
+                        Stream.of(new ProjectionDefinition.Measure("count", null)),
                         streamIncludedColumns()
                                 .filter(column -> ProjectionColumns.supportsMeasure("sum", column.type())
                                         && !isIdentifier(column))
                                 .map(column -> new ProjectionDefinition.Measure(
-                                        "sum", IndexDefinition.Key.createValue(column.id(), null), null)))
+                                        "sum", IndexDefinition.Key.createValue(column.id(), null))))
                 .limit(ProjectionDefinition.MAX_MEASURE_COUNT)
                 .toList();
     }
@@ -119,13 +119,16 @@ final class ProjectionBinder {
 
     private ProjectionDefinition.Measure bindMeasure(SchemaSyntax.ProjectionMeasure measure) {
         IndexDefinition.Key argument = measure.argument() == null ? null : bindValue(measure.argument());
+        boolean sumsIntervals = measure.argument() != null
+                && (measure.function().equals("sum") || measure.function().equals("avg"))
+                && binder.bindTyped(measure.argument().expression()).type().kind() == TypeKind.INTERVAL;
         String filterSql = null;
         if (measure.filter() != null) {
             context.getZonedLiterals().startRecording();
             filterSql = recordExpression(
                     measure.filter(), binder.bindCondition(measure.filter().expression(), "FILTER"));
         }
-        return new ProjectionDefinition.Measure(measure.function(), argument, filterSql);
+        return new ProjectionDefinition.Measure(measure.function(), argument, filterSql, sumsIntervals);
     }
 
     private IndexDefinition.Key bindValue(SchemaSyntax.SourceExpression source) {

@@ -10,6 +10,7 @@ import io.wharf.common.WharfException;
 import io.wharf.data.CastContext;
 import io.wharf.data.DateTimes;
 import io.wharf.data.Interval;
+import io.wharf.data.ProjectionColumns;
 import io.wharf.data.SqlType;
 import io.wharf.data.TimeZones;
 import io.wharf.data.TypeKind;
@@ -39,6 +40,18 @@ final class DateTimeFunctions {
                 .withFailureRule(FailureRule.TIME_UNIT)
                 .withJava(call -> DateTimes.convertUtcToLocal(
                         call.getLong(1), parseZone(call, 0).resolveZone(call.getLong(1))));
+        registry.define(ProjectionColumns.INTERVAL_FIELD_FUNCTION + "(interval, int4) -> int8")
+                .withFailureRule(FailureRule.LEAKPROOF)
+                .withJava(call -> call.getLong(1) == 0
+                        ? call.getInterval(0).months()
+                        : call.getLong(1) == 1
+                                ? call.getInterval(0).days()
+                                : call.getInterval(0).microseconds());
+        registry.define("wharf_make_interval(numeric, numeric, numeric) -> interval")
+                .withJava(call -> Intervals.createInterval(
+                        call.getDecimal(0).longValueExact(),
+                        call.getDecimal(1).longValueExact(),
+                        call.getDecimal(2).longValueExact()));
         registry.define("wharf_check_zone(text, text) -> bool")
                 .withNullArguments()
                 .withSession()

@@ -43,8 +43,9 @@ final class IndexEncoding {
                             grouping.stream().map(IndexEncoding::encodeKey).toList());
         }
         for (ProjectionDefinition.Measure measure : projection.measures()) {
-            RelationRecord.Projection.Measure.Builder measureBuilder =
-                    builder.addMeasuresBuilder().setFunction(measure.function());
+            RelationRecord.Projection.Measure.Builder measureBuilder = builder.addMeasuresBuilder()
+                    .setFunction(measure.function())
+                    .setSumsIntervals(measure.sumsIntervals());
             Optional.ofNullable(measure.argument())
                     .map(IndexEncoding::encodeKey)
                     .ifPresent(measureBuilder::setArgument);
@@ -87,7 +88,8 @@ final class IndexEncoding {
                         .map(measure -> new ProjectionDefinition.Measure(
                                 measure.getFunction(),
                                 measure.hasArgument() ? decodeKey(measure.getArgument()) : null,
-                                measure.hasFilterSql() ? measure.getFilterSql() : null))
+                                measure.hasFilterSql() ? measure.getFilterSql() : null,
+                                measure.getSumsIntervals()))
                         .toList(),
                 projection.getExpressionHash());
     }

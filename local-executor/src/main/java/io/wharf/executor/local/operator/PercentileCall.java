@@ -9,6 +9,7 @@ import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a percentile of numbers or times. It counts each distinct value, so its memory does not grow with the rows. */
-final class PercentileCall implements CallState {
+public final class PercentileCall implements CallState {
     private static final int BYTES_PER_GROUP = 256;
 
     /** A slot and a count in a table that is at least three eighths full and doubles, and their sorted copy. */
@@ -33,24 +34,37 @@ final class PercentileCall implements CallState {
 
     PercentileCall(Plan.AggregateCall call) {
         this.call = call;
-        this.valueType = call.arguments().getLast().type();
+        this.valueType = call.arguments().get(1).type();
         this.flippedBits =
                 !call.orderBy().isEmpty() && call.orderBy().getFirst().descending() ? -1 : 0;
     }
 
-    static boolean isSupported(Plan.AggregateCall call) {
+    /** Returns {@code call} for rows that each stand for {@code weight} rows, or for one if that is NULL. */
+    public static Plan.AggregateCall addWeight(Plan.AggregateCall call, Symbol weight) {
+        return new Plan.AggregateCall(
+                call.symbol(),
+                call.function(),
+                List.of(call.arguments().getFirst(), call.arguments().get(1), weight),
+                false,
+                call.filter(),
+                call.orderBy());
+    }
+
+    public static boolean isSupported(Plan.AggregateCall call) {
         String name = call.function().name();
         if (!name.equals("percentile_cont") && !name.equals("percentile_disc")) {
             return false;
         }
-        VectorKind kind = call.arguments().getLast().type().getVectorKind();
+        VectorKind kind = call.arguments().get(1).type().getVectorKind();
         return kind == VectorKind.DOUBLE || (kind == VectorKind.LONG && name.equals("percentile_disc"));
     }
 
     @Override
     public void addRows(int[] groupIds, Rows rows) {
-        ColumnVector values =
-                rows.getColumns(List.of(call.arguments().getLast())).getColumn(0);
+        ColumnVector values = rows.getColumns(List.of(call.arguments().get(1))).getColumn(0);
+        LongVector weights = call.arguments().size() > 2
+                ? (LongVector) rows.getColumn(call.arguments().getLast())
+                : null;
         long addedValueCount = 0;
         for (int index = 0; index < groupIds.length; index++) {
             Group group = groupIds[index] < groups.size() ? groups.get(groupIds[index]) : null;
@@ -61,7 +75,8 @@ final class PercentileCall implements CallState {
                 long key = values instanceof LongVector longs
                         ? longs.getLong(index)
                         : flipNegative(Double.doubleToLongBits(((DoubleVector) values).getDouble(index)));
-                addedValueCount += group.counts.addTo(key ^ flippedBits, 1) == 0 ? 1 : 0;
+                long weight = weights == null || weights.isNull(index) ? 1 : weights.getLong(index);
+                addedValueCount += group.counts.addTo(key ^ flippedBits, weight) == 0 ? 1 : 0;
             }
         }
         // The charge covers the next doubling. Without a value count, it outlasts a streaming step.

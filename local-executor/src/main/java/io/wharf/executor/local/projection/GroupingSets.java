@@ -19,11 +19,13 @@ final class GroupingSets {
     static final String FUNCTION_NAME = "grouping";
 
     private final Plan.Aggregate plan;
+    private final boolean isPlain;
     private final List<AggregateOperator> operators;
 
     /** {@code plan} is supported. */
     GroupingSets(Plan.Aggregate plan) {
         this.plan = plan;
+        this.isPlain = AggregateOperator.isSupported(plan);
         this.operators = splitSets(plan).stream()
                 .map(set -> new AggregateOperator(set, _ -> {
                     throw new IllegalStateException("the rows of a projection arrive in chunks");
@@ -50,7 +52,7 @@ final class GroupingSets {
         operators.forEach(operator -> aggregations.add(operator.startUnlimitedAggregation()));
         producer.accept(rows -> aggregations.forEach(aggregation -> aggregation.addRows(rows)));
         Rows groups;
-        if (AggregateOperator.isSupported(plan)) {
+        if (isPlain) {
             groups = aggregations.getFirst().buildRows(execution.getContext().session());
         } else {
             List<RowBatch> batches = new ArrayList<>();

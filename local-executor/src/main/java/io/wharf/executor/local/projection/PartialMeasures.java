@@ -1,6 +1,7 @@
 package io.wharf.executor.local.projection;
 
 import io.wharf.data.CastContext;
+import io.wharf.data.ProjectionColumns;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.function.FunctionCatalog;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +30,20 @@ final class PartialMeasures {
     private final EntryPipeline pipeline;
     private final List<Symbol> groupSymbols;
     private final Supplier<Integer> symbolIds;
+    private final boolean readsEntries;
     private final Symbol rowCount;
     private final Map<Measure, Symbol> symbolsByMeasure = new LinkedHashMap<>();
 
-    /** {@code groupSymbols} are the columns that have one value in a total. {@code symbolIds} supplies unused ids. */
-    PartialMeasures(EntryPipeline pipeline, List<Symbol> groupSymbols, Supplier<Integer> symbolIds) {
+    /**
+     * Starts without measures.
+     *
+     * @param groupSymbols the columns that have one value in a total
+     * @param readsEntries whether the reader computes the totals from entries, so that they have any measure of a column
+     * @param symbolIds supplies unused ids
+     */
+    PartialMeasures(
+            EntryPipeline pipeline, List<Symbol> groupSymbols, boolean readsEntries, Supplier<Integer> symbolIds) {
+        this.readsEntries = readsEntries;
         this.pipeline = pipeline;
         this.groupSymbols = groupSymbols;
         this.symbolIds = symbolIds;
@@ -78,6 +89,10 @@ final class PartialMeasures {
         if (uniform != null) {
             return repeatValue(kind, uniform, new Expression.Column(rowCount));
         }
+        int columnIndex = readsEntries ? pipeline.getScan().getEntries().keys().indexOf(value) : -1;
+        if (columnIndex >= 0 && value instanceof Expression.Column) {
+            return readMeasure(new Measure(kind, columnIndex));
+        }
         return switch (value) {
             case Expression.Cast cast
             when LosslessCasts.isLossless(cast) -> {
@@ -95,6 +110,21 @@ final class PartialMeasures {
             when function.name().equals("*") && value.type().kind() == TypeKind.NUMERIC -> {
                 Expression product = deriveProduct(kind, factors.getFirst(), factors.getLast());
                 yield product != null ? product : deriveProduct(kind, factors.getLast(), factors.getFirst());
+            }
+            case Expression.Call(var function, List<Expression> arguments)
+            when function.name().equals(ProjectionColumns.INTERVAL_FIELD_FUNCTION)
+                    && arguments.getFirst() instanceof Expression.Case choice -> {
+                UnaryOperator<Expression> getField = interval ->
+                        new Expression.Call(function, List.of(LosslessCasts.stripCasts(interval), arguments.getLast()));
+                yield deriveMeasure(
+                        kind,
+                        new Expression.Case(
+                                value.type(),
+                                choice.whens().stream()
+                                        .map(when ->
+                                                new Expression.When(when.condition(), getField.apply(when.result())))
+                                        .toList(),
+                                getField.apply(choice.otherwise())));
             }
             default -> null;
         };
@@ -126,7 +156,8 @@ final class PartialMeasures {
                 && pipeline.tryMatch(when.condition(), storedWhen.condition());
     }
 
-    private static Expression.@Nullable When findSoleBranch(Expression value) {
+    /** Returns null unless {@code value} is a CASE with one branch, and otherwise NULL. */
+    static Expression.@Nullable When findSoleBranch(Expression value) {
         return value instanceof Expression.Case(var _, List<Expression.When> whens, Expression otherwise)
                         && whens.size() == 1
                         && LosslessCasts.stripCasts(otherwise) instanceof Expression.Constant constant

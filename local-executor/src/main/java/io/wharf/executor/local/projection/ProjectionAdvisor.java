@@ -177,9 +177,7 @@ public final class ProjectionAdvisor {
         } else if (column != null
                 && ProjectionColumns.supportsMeasure(function.equals("avg") ? "sum" : function, column.type())) {
             measures.add(new ProjectionDefinition.Measure(
-                    function.equals("avg") ? "sum" : function,
-                    IndexDefinition.Key.createValue(column.id(), null),
-                    null));
+                    function.equals("avg") ? "sum" : function, IndexDefinition.Key.createValue(column.id(), null)));
         } else if (LosslessCasts.stripCasts(value) instanceof Expression.Case choice) {
             for (Expression.When when : choice.whens()) {
                 addUniformValue(when.condition());
@@ -204,7 +202,7 @@ public final class ProjectionAdvisor {
     private IndexDefinition describeIndex(List<Symbol> keys) {
         List<IndexDefinition.Key> grouping = listValues(scan.columns().stream().filter(groupSymbols::contains));
         List<ProjectionDefinition.Measure> allMeasures = new ArrayList<>(measures);
-        allMeasures.addFirst(new ProjectionDefinition.Measure("count", null, null));
+        allMeasures.addFirst(new ProjectionDefinition.Measure("count", null));
         return new IndexDefinition(
                         "",
                         ProjectionDefinition.METHOD,

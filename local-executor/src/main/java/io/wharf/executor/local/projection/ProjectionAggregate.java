@@ -21,8 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /** GROUP BY over a pipeline whose table has projections. Each execution takes stored totals, else entries, else the table. */
 public final class ProjectionAggregate implements Operator {
-    /** Reading the totals of all prefixes of a projection is assumed to cost as much as this many entries. */
-    private static final long ALL_PREFIXES_ROW_COUNT = 500_000;
+    /** Totals are assumed to cost at least as much as this many entries. */
+    private static final long MIN_TOTALS_COST = 20_000;
+
+    private static final long NANOS_PER_ENTRY = 50;
+
+    /** Each run on entries lowers {@link #totalsCost} by this fraction, so that one slow run of the totals does not exclude them. */
+    private static final int COST_DECAY_DIVISOR = 64;
 
     private final Plan.Aggregate plan;
     private final Pipeline input;
@@ -30,8 +35,12 @@ public final class ProjectionAggregate implements Operator {
     private final Operator tableAggregate;
     private final GroupingSets aggregate;
     private final List<TotalsPlan> totalsPlans = new ArrayList<>();
+    private final List<TotalsPlan> entryTotalsPlans = new ArrayList<>();
     private final List<EntryPlan> entryPlans = new ArrayList<>();
     private final Map<ProjectionScan, String> refusalsByScan = new HashMap<>();
+
+    /** What the last run on totals has cost, in entries. The number of their keys is not known otherwise. Updates may be lost. */
+    private volatile long totalsCost;
 
     private ProjectionAggregate(Plan.Aggregate plan, Pipeline input, Operator tableAggregate) {
         this.plan = plan;
@@ -44,6 +53,7 @@ public final class ProjectionAggregate implements Operator {
                 .toList();
         for (ProjectionScan scan : scans.listScans()) {
             boolean hasTotals = totalsPlans.addAll(TotalsPlan.compilePlans(plan, input, null, scan));
+            entryTotalsPlans.addAll(TotalsPlan.compileEntryPlans(plan, input, scan));
             if (!entryPlans.addAll(EntryPlan.compilePlans(input, scan, inputs)) && !hasTotals) {
                 refusalsByScan.put(
                         scan,
@@ -97,6 +107,7 @@ public final class ProjectionAggregate implements Operator {
         TotalsPlan.Choice totals = TotalsPlan.choosePlan(totalsPlans, binding, execution);
         if (totals != null) {
             ProjectionSelection totalsSelection = totals.selection();
+            long cost = totalsCost;
             // The totals of many keys may outnumber the entries that another projection has for the selected keys or
             // times.
             ProjectionSelection entries = binding.chooseEntries(
@@ -104,10 +115,14 @@ public final class ProjectionAggregate implements Operator {
                             && (!totalsSelection.hasWholePrefix()
                                     || other.getBoundColumnCount() > totalsSelection.getBoundColumnCount())
                             && EntryPlan.findPlan(entryPlans, other, execution) != null,
-                    ALL_PREFIXES_ROW_COUNT);
+                    Math.max(MIN_TOTALS_COST, cost));
+            long startNanos = System.nanoTime();
             Rows rows = entries == null
                     ? totals.plan().tryExecute(totalsSelection, null, execution)
                     : tryAggregateEntries(entries, execution);
+            totalsCost = entries == null
+                    ? (System.nanoTime() - startNanos) / NANOS_PER_ENTRY
+                    : cost - cost / COST_DECAY_DIVISOR;
             if (rows != null) {
                 return rows;
             }
@@ -123,6 +138,11 @@ public final class ProjectionAggregate implements Operator {
     }
 
     private @Nullable Rows tryAggregateEntries(ProjectionSelection selection, Execution execution) {
+        TotalsPlan totals = TotalsPlan.findPlan(entryTotalsPlans, selection, execution);
+        Rows rows = totals == null ? null : totals.tryExecute(selection, null, execution);
+        if (rows != null) {
+            return rows;
+        }
         EntryPlan entries = Objects.requireNonNull(EntryPlan.findPlan(entryPlans, selection, execution));
         boolean[] isComplete = {false};
         Rows groups = aggregate.aggregateChunks(

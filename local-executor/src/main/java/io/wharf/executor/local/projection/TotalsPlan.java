@@ -1,9 +1,11 @@
 package io.wharf.executor.local.projection;
 
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ProjectionColumns;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.operator.PercentileCall;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.Execution;
@@ -18,7 +20,6 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
-import io.wharf.table.projection.ProjectionShape;
 import io.wharf.table.projection.ProjectionShape.Measure;
 import io.wharf.table.projection.ProjectionShape.MeasureKind;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,7 @@ final class TotalsPlan {
     private final List<TimeStep> timeSteps;
     private final List<Measure> measures;
     private final int failureMeasureIndex;
+    private final String sourceName;
 
     /** The columns of a result of {@link TimeIntervals#readTotals}. */
     private final List<Symbol> symbols;
@@ -59,6 +62,7 @@ final class TotalsPlan {
 
     private TotalsPlan(Builder builder, int groupingSize, SourceColumns sources) {
         pipeline = builder.pipeline;
+        sourceName = builder.readsEntries ? "entries" : "totals";
         this.groupingSize = groupingSize;
         ProjectionScan scan = pipeline.getScan();
         groupColumnIndexes =
@@ -92,13 +96,62 @@ final class TotalsPlan {
     /** Returns the plans for {@code plan}, whose input is {@code input} or {@code join} to it, by the first grouping of {@code scan} that suffices. */
     static List<TotalsPlan> compilePlans(
             Plan.Aggregate plan, Pipeline input, @Nullable TotalsJoin join, ProjectionScan scan) {
-        ProjectionShape shape = scan.getShape();
+        return compilePlans(
+                listGroupings(scan),
+                (grouping, matchesParameters) ->
+                        new Builder(plan, input, join, scan, grouping, false, matchesParameters));
+    }
+
+    /**
+     * Returns the plans on totals that the reader computes from the entries, which needs no merge of its runs. They have a stored grouping,
+     * and at most one more column, whose distinct values the aggregate would keep in any case.
+     */
+    static List<TotalsPlan> compileEntryPlans(Plan.Aggregate plan, Pipeline input, ProjectionScan scan) {
+        List<List<Integer>> groupings = new ArrayList<>(listGroupings(scan));
+        Stream<Symbol> values = plan.calls().stream()
+                .filter(call -> call.distinct() || PercentileCall.isSupported(call))
+                .map(call -> call.arguments().getLast());
+        Plan.TableScan table = input.access().getScan();
+        for (Symbol value : Stream.concat(plan.keys().stream(), values).toList()) {
+            ColumnDefinition column = findOrderedColumn(value, input);
+            int columnIndex = column == null || !ProjectionColumns.isKeyType(column.type())
+                    ? -1
+                    : scan.getSymbols()
+                            .indexOf(table.columns().get(table.table().columns().indexOf(column)));
+            if (columnIndex > scan.getShape().getTimeColumnIndex()) {
+                listGroupings(scan)
+                        .forEach(grouping -> groupings.add(Stream.concat(grouping.stream(), Stream.of(columnIndex))
+                                .toList()));
+            }
+        }
+        return compilePlans(
+                groupings,
+                (grouping, matchesParameters) ->
+                        new Builder(plan, input, null, scan, grouping, true, matchesParameters));
+    }
+
+    /** Returns the column that {@code value} is, apart from the conversion to a float that {@code percentile_cont} needs, or null. */
+    private static @Nullable ColumnDefinition findOrderedColumn(Symbol value, Pipeline input) {
+        Expression inlined = input.inlineProjections(new Expression.Column(value));
+        return input.findColumn(
+                inlined instanceof Expression.Cast cast && cast.type().equals(SqlType.DOUBLE)
+                        ? cast.operand()
+                        : inlined);
+    }
+
+    private static List<List<Integer>> listGroupings(ProjectionScan scan) {
+        return Stream.concat(Stream.of(List.<Integer>of()), scan.getShape().groupings().stream())
+                .distinct()
+                .sorted(Comparator.comparingInt(List::size))
+                .toList();
+    }
+
+    private static List<TotalsPlan> compilePlans(
+            List<List<Integer>> groupings, BiFunction<List<Integer>, Boolean, Builder> createBuilder) {
         return EntryPipeline.compileVariants(
-                matchesParameters -> Stream.concat(Stream.of(List.<Integer>of()), shape.groupings().stream())
-                        .distinct()
-                        .sorted(Comparator.comparingInt(List::size))
+                matchesParameters -> groupings.stream()
                         .flatMap(grouping -> Stream.ofNullable(
-                                new Builder(plan, input, join, scan, grouping, matchesParameters).tryBuild()))
+                                createBuilder.apply(grouping, matchesParameters).tryBuild()))
                         .findFirst()
                         .orElse(null),
                 TotalsPlan::getPipeline);
@@ -110,18 +163,26 @@ final class TotalsPlan {
 
     record Choice(TotalsPlan plan, ProjectionSelection selection) {}
 
+    /** Returns the first of {@code plans} that reads {@code selection} and holds in {@code execution}, or null. */
+    static @Nullable TotalsPlan findPlan(List<TotalsPlan> plans, ProjectionSelection selection, Execution execution) {
+        for (TotalsPlan plan : plans) {
+            if (plan.pipeline.getScan().equals(selection.scan()) && plan.pipeline.holdsIn(execution)) {
+                return plan;
+            }
+        }
+        return null;
+    }
+
     /** Returns the plan for the most selective keys and then the smallest grouping, or null if none of {@code plans} applies. */
     static @Nullable Choice choosePlan(List<TotalsPlan> plans, ProjectionScans.Binding binding, Execution execution) {
         Choice best = null;
         for (ProjectionSelection selection : binding.listSelections()) {
-            for (TotalsPlan plan : plans) {
-                if (plan.pipeline.getScan().equals(selection.scan())
-                        && (best == null
-                                || (hasSameKeys(selection, best.selection)
-                                        && plan.groupingSize < best.plan.groupingSize))
-                        && plan.pipeline.holdsIn(execution)) {
-                    best = new Choice(plan, selection);
-                }
+            TotalsPlan plan = findPlan(plans, selection, execution);
+            if (plan != null
+                    && (best == null
+                            || (hasSameKeys(selection, best.selection)
+                                    && plan.groupingSize < best.plan.groupingSize))) {
+                best = new Choice(plan, selection);
             }
         }
         return best;
@@ -167,7 +228,7 @@ final class TotalsPlan {
                         return true;
                     });
         });
-        execution.recordProjectionUse(scan.getName(), "totals");
+        execution.recordProjectionUse(scan.getName(), sourceName);
         return results.transformRows(groups, execution);
     }
 
@@ -191,6 +252,7 @@ final class TotalsPlan {
         private final Plan.Aggregate plan;
         private final int groupingSize;
         private final EntryPipeline pipeline;
+        private final boolean readsEntries;
         private final PartialMeasures partials;
         private final List<Plan.Assignment> partialValues = new ArrayList<>();
         private final List<Plan.AggregateCall> calls = new ArrayList<>();
@@ -202,7 +264,9 @@ final class TotalsPlan {
                 @Nullable TotalsJoin join,
                 ProjectionScan scan,
                 List<Integer> grouping,
+                boolean readsEntries,
                 boolean matchesParameters) {
+            this.readsEntries = readsEntries;
             this.plan = plan;
             groupingSize = grouping.size();
             List<Integer> groupIndexes = Stream.concat(
@@ -215,7 +279,10 @@ final class TotalsPlan {
                 pipeline.appendJoin(join);
             }
             partials = new PartialMeasures(
-                    pipeline, groupIndexes.stream().map(scan.getSymbols()::get).toList(), () -> nextSymbolId++);
+                    pipeline,
+                    groupIndexes.stream().map(scan.getSymbols()::get).toList(),
+                    readsEntries,
+                    () -> nextSymbolId++);
         }
 
         Symbol createSymbol(SqlType type) {
@@ -249,6 +316,10 @@ final class TotalsPlan {
                 calls.add(call);
                 return true;
             }
+            if (PercentileCall.isSupported(call) && streamInputs(call).allMatch(this::isUniform)) {
+                calls.add(PercentileCall.addWeight(call, partials.getRowCount()));
+                return true;
+            }
             String measureName = switch (name) {
                 case "avg" -> "sum";
                 case "bool_and", "every" -> "min";
@@ -256,9 +327,7 @@ final class TotalsPlan {
                 case "count", "sum", "min", "max" -> name;
                 default -> null;
             };
-            Expression value = call.arguments().isEmpty()
-                    ? Expressions.TRUE
-                    : inlineSymbol(call.arguments().getFirst());
+            Expression value = call.arguments().isEmpty() ? Expressions.TRUE : inlineArgument(call);
             if (measureName == null
                     || (call.distinct() && !IDEMPOTENT_FUNCTIONS.contains(name))
                     || !ProjectionColumns.supportsMeasure(measureName, value.type())) {
@@ -298,6 +367,19 @@ final class TotalsPlan {
                                     Expressions.guardValue(value, condition),
                                     new Expression.Constant(SqlType.BIGINT, 1L)),
                             partial);
+        }
+
+        /** Omits the guard by which the binder keeps a fallible argument from the rows that the call's filter rejects. */
+        private Expression inlineArgument(Plan.AggregateCall call) {
+            Expression argument = inlineSymbol(call.arguments().getFirst());
+            return call.filter() == null ? argument : removeGuards(argument, inlineSymbol(call.filter()));
+        }
+
+        private static Expression removeGuards(Expression value, Expression filter) {
+            Expression.When when = PartialMeasures.findSoleBranch(value);
+            return when != null && when.condition().equals(filter)
+                    ? when.result()
+                    : Expressions.mapOperands(value, operand -> removeGuards(operand, filter));
         }
 
         private Expression inlineSymbol(Symbol symbol) {

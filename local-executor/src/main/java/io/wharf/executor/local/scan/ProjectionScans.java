@@ -2,7 +2,6 @@ package io.wharf.executor.local.scan;
 
 import io.wharf.common.AllocationBudget;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.IndexDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.runtime.Evaluator;
@@ -20,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +30,9 @@ public final class ProjectionScans {
      * scans on all cores and a summary follows incrementally.
      */
     public static final long MAX_UNKEYED_ROW_COUNT = 8_000_000;
+
+    /** Fetching this many rows by a B-tree costs about as much as reading a hundred times as many entries. */
+    private static final int MAX_SEARCHED_ROW_COUNT = 1000;
 
     private static final Comparator<ProjectionSelection> BY_SELECTIVITY = Comparator.comparing(
                     ProjectionSelection::hasWholePrefix)
@@ -43,11 +46,17 @@ public final class ProjectionScans {
     private final ScanFilter filter;
     private final List<Expression> rangeConditions;
     private final List<Symbol> liveSymbols;
+    private final Supplier<List<IndexAccess>> storedIndexes;
     private final List<ProjectionScan> scans = new ArrayList<>();
 
     /** {@code liveColumns} are those whose values the query needs. */
     ProjectionScans(
-            Plan.TableScan scan, List<Expression> conditions, ScanFilter filter, List<ColumnDefinition> liveColumns) {
+            Plan.TableScan scan,
+            List<Expression> conditions,
+            ScanFilter filter,
+            List<ColumnDefinition> liveColumns,
+            Supplier<List<IndexAccess>> storedIndexes) {
+        this.storedIndexes = storedIndexes;
         this.scan = scan;
         this.filter = filter;
         for (ProjectionLayout layout : ProjectionLayout.listLayouts(scan.table())) {
@@ -184,22 +193,20 @@ public final class ProjectionScans {
             return isNarrowed;
         }
 
-        /** A unique key always finds fewer rows. Another index is assumed to if it has a value for its first key and the projection has none. */
+        /** Returns whether the primary key, or a B-tree on another key than the prefix, leaves few rows. */
         private boolean hasBetterIndex(ProjectionSelection selection) {
-            if (bounds.probes().isEmpty()) {
-                return false;
-            }
             TableDefinition table = scan.table();
             boolean hasBetterIndex = !table.primaryKey().isEmpty()
                     && table.primaryKey().stream()
                             .allMatch(index ->
                                     hasValues(table.columns().get(index).id()));
-            for (IndexDefinition index : table.indexes()) {
-                hasBetterIndex |= index.projection() == null
-                        && !index.hasExpressions()
-                        && ((index.isUnique() && index.keys().stream().allMatch(key -> hasValues(key.columnId())))
-                                || (selection.getBoundColumnCount() == 0
-                                        && hasValues(index.keys().getFirst().columnId())));
+            List<Expression> boundKeys =
+                    selection.scan().getEntries().keys().subList(0, selection.getBoundColumnCount());
+            for (IndexAccess index : storedIndexes.get()) {
+                IndexSearch search = hasBetterIndex ? null : index.bindSearch(bounds, execution);
+                hasBetterIndex |= search != null
+                        && !boundKeys.containsAll(index.listKeys(search.equalFieldCount()))
+                        && search.findRows(MAX_SEARCHED_ROW_COUNT) != null;
             }
             if (hasBetterIndex) {
                 selection.scan().recordRefusal("another index has a more selective key", execution);

@@ -70,7 +70,8 @@ public final class TableAccess {
                 scan,
                 conditions,
                 filter,
-                valueUses.stream().map(ColumnUse::column).toList()));
+                valueUses.stream().map(ColumnUse::column).toList(),
+                storedIndexes));
     }
 
     /** {@code liveSymbols} are those whose values the query needs. */
