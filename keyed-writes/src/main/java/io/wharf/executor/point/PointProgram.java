@@ -28,7 +28,7 @@ final class PointProgram {
     private final @Nullable TargetReader targetReader;
     private final @Nullable MergeOperator merge;
 
-    PointProgram(PointWritePlan plan, QueryExecutor executor) {
+    PointProgram(PointWritePlan plan, boolean mayDeleteRows, QueryExecutor executor) {
         changeTypes = plan.rowPlan().getOutputTypes();
         KeyedWrite.Lookup lookup = plan.lookup();
         Plan source;
@@ -39,7 +39,7 @@ final class PointProgram {
         } else {
             merge = new MergeOperator(new KeyedWrite(plan.source(), plan.rowPlan(), lookup), executor);
             source = merge.getSource();
-            targetReader = new TargetReader(lookup.target(), merge.getTargetColumns(), executor);
+            targetReader = new TargetReader(lookup.target(), merge.getTargetColumns(), mayDeleteRows, executor);
         }
         sourceTypes = source.getOutputTypes();
         sourceQuery = executor.prepareQuery(source);

@@ -70,7 +70,7 @@ public final class PointWrite {
                         : Optional.empty());
         this.volatileSource = Suppliers.memoize(() -> Plans.isVolatile(plan.source()));
         this.volatileChanges = Suppliers.memoize(() -> Plans.isVolatile(write.changes()));
-        this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), executor));
+        this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), mayDeleteRows, mayDeleteRows, executor));
         this.batchProgram = Suppliers.memoize(() -> new PointProgram(
                 plan.hasListedRows()
                         ? plan.numberListedRows()

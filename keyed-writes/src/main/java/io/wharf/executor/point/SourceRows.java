@@ -84,9 +84,7 @@ public final class SourceRows {
                 TargetRows targets = reader.readRows(reader.selectKeys(source), context);
                 TableState table = state.getTableState(reader.getTableId());
                 if (write.mayDeleteRows() && !table.getProjections().isEmpty()) {
-                    state.getStorage()
-                            .getRemovedRows()
-                            .prefetchRows(state.getStorage(), table, targets.listAddresses());
+                    reader.prefetchRemovedRows(state.getStorage(), table, targets);
                 }
                 return new Prefetched(state, targets);
             });

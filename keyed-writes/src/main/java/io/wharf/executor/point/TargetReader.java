@@ -1,5 +1,9 @@
 package io.wharf.executor.point;
 
+import io.wharf.table.projection.ProjectionLayout;
+import io.wharf.table.TableStorage;
+import java.util.Arrays;
+import java.util.HashSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
 import io.wharf.data.ColumnDefinition;
@@ -55,12 +59,21 @@ final class TargetReader {
 
     private final @Nullable PreparedQuery query;
 
-    /** Reads those of {@code usedSymbols} that are columns of {@code target}. */
-    TargetReader(Plan.TableScan target, List<Symbol> usedSymbols, QueryExecutor executor) {
+    /**
+     * Reads those of {@code usedSymbols} that are columns of {@code target}. If there are any and the write {@code mayDeleteRows}, the same
+     * read includes the values that the table's projections must remove.
+     */
+    TargetReader(Plan.TableScan target, List<Symbol> usedSymbols, boolean mayDeleteRows, QueryExecutor executor) {
         List<Symbol> key = KeyedWrite.listKeySymbols(target);
-        List<Symbol> columns = target.columns().stream()
-                .filter(Set.copyOf(usedSymbols)::contains)
-                .toList();
+        Set<Symbol> readSymbols = new HashSet<>(usedSymbols);
+        if (mayDeleteRows && target.columns().stream().anyMatch(readSymbols::contains)) {
+            ProjectionLayout.listLayouts(target.table()).stream()
+                    .flatMap(layout -> layout.getInputColumns().stream())
+                    .map(column -> target.columns().get(target.table().columns().indexOf(column)))
+                    .forEach(readSymbols::add);
+        }
+        List<Symbol> columns =
+                target.columns().stream().filter(readSymbols::contains).toList();
         tableId = target.table().id();
         keyTypes = key.stream().map(Symbol::type).toList();
         hasWideNumericKey = keyTypes.stream().anyMatch(TargetReader::isWideNumeric);
@@ -89,6 +102,18 @@ final class TargetReader {
         query = columns.isEmpty()
                 ? null
                 : executor.prepareQuery(Plans.selectOutputs(new Plan.Filter(target, hasKey), outputs));
+    }
+
+    /** Gives {@code storage} the values that the projections of the committed {@code table} remove if {@code targets} are deleted. */
+    void prefetchRemovedRows(TableStorage storage, TableState table, TargetRows targets) {
+        RowBatch rows = targets.rows();
+        storage.getRemovedRows()
+                .prefetchRows(
+                        storage,
+                        table,
+                        Arrays.copyOf(((LongVector) rows.getColumn(0)).getValues(), rows.rowCount()),
+                        readColumns,
+                        new RowBatch(rows.columns().subList(1, rows.columns().size()), rows.rowCount()));
     }
 
     long getTableId() {

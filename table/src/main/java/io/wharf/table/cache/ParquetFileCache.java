@@ -71,6 +71,23 @@ public final class ParquetFileCache implements DataFileCache {
         return pagedFile.countMissingBytes(pagedFile.listChunks(columns, 0, PagedFile.countRowGroups(file)));
     }
 
+    /** Extrapolates from the first of the stored {@code columns} that is not cached, since listing all chunks costs more than a slot. */
+    private long estimateMissingBytesQuickly(StoredFile file, List<ColumnDefinition> columns) {
+        if (countCachedBytes(file) == 0) {
+            return file.getColumnBytes() / Math.max(1, file.countColumns()) * columns.size();
+        } else if (hasAllColumns(file)) {
+            return 0;
+        } else if (cache.findMetadata(file.getDescriptor().getObject(), PageIndex.class) == null) {
+            return estimateMissingBytes(file, columns);
+        }
+        for (int index = 0; index < columns.size(); index++) {
+            if (estimateMissingBytes(file, columns.subList(index, index + 1)) > 0) {
+                return file.getColumnBytes() / file.countColumns() * (columns.size() - index);
+            }
+        }
+        return 0;
+    }
+
     private long countCachedBytes(DataFile file) {
         CachedObject cached = cache.findObject(file.getObjectKey());
         return cached == null ? 0 : cached.getCachedBytes();
@@ -215,7 +232,7 @@ public final class ParquetFileCache implements DataFileCache {
             return null;
         }
         int[] slotIndexes = RowSlotDecoder.listSlotIndexes(file.getDescriptor().getRowSlots(), positions);
-        return slotRows.areSlotsCheaper(file, columnCount, slotIndexes, estimateMissingBytes(file, storedColumns))
+        return slotRows.areSlotsCheaper(file, columnCount, slotIndexes, estimateMissingBytesQuickly(file, storedColumns))
                 ? slotIndexes
                 : null;
     }

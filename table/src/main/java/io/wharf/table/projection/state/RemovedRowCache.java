@@ -1,5 +1,7 @@
 package io.wharf.table.projection.state;
 
+import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.memory.MemoryPool;
@@ -37,14 +39,25 @@ public final class RemovedRowCache {
             .executor(Runnable::run)
             .build();
 
-    /** Reads the rows at {@code addresses} of the committed {@code table}, which has projections. An address may be absent or repeated. */
-    public void prefetchRows(TableStorage storage, TableState table, long[] addresses) {
-        long[] fileAddresses = Arrays.stream(addresses)
-                .filter(address -> address != TableSnapshot.ABSENT
-                        && table.getSegmentOfAddress(address).getRows() instanceof DataFile)
-                .sorted()
-                .distinct()
-                .toArray();
+    /**
+     * Adds the rows at {@code addresses} of the committed {@code table}, which has projections. An address may be absent or repeated.
+     *
+     * @param knownRows has {@code knownColumns} at each address. Nothing is read if those include the projected columns
+     */
+    public void prefetchRows(
+            TableStorage storage,
+            TableState table,
+            long[] addresses,
+            List<ColumnDefinition> knownColumns,
+            RowBatch knownRows) {
+        Long2IntSortedMap indexesByAddress = new Long2IntAVLTreeMap();
+        for (int index = 0; index < addresses.length; index++) {
+            if (addresses[index] != TableSnapshot.ABSENT
+                    && table.getSegmentOfAddress(addresses[index]).getRows() instanceof DataFile) {
+                indexesByAddress.put(addresses[index], index);
+            }
+        }
+        long[] fileAddresses = indexesByAddress.keySet().toLongArray();
         List<ColumnDefinition> columns = DerivedDelta.createEmpty(table).columns();
         // Large values are left to the commit, which reads them in slices.
         if (fileAddresses.length == 0
@@ -55,7 +68,13 @@ public final class RemovedRowCache {
                         > MAX_SIZE_BYTES / 4) {
             return;
         }
-        RowBatch batch = InlineRows.readAddresses(storage, table, columns, fileAddresses);
+        List<Integer> knownIndexes = columns.stream().map(knownColumns::indexOf).toList();
+        RowBatch batch = knownIndexes.contains(-1)
+                ? InlineRows.readAddresses(storage, table, columns, fileAddresses)
+                : knownRows
+                        .selectColumns(knownIndexes)
+                        .gather(indexesByAddress.values().toIntArray(), fileAddresses.length);
+
         int rowBytes = Math.toIntExact(OVERHEAD_BYTES_PER_ROW + batch.getSizeBytes() / batch.rowCount());
         Object lineage = TableDifference.getLineage(table);
         for (int index = 0; index < fileAddresses.length; index++) {
