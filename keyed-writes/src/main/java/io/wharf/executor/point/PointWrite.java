@@ -70,11 +70,12 @@ public final class PointWrite {
                         : Optional.empty());
         this.volatileSource = Suppliers.memoize(() -> Plans.isVolatile(plan.source()));
         this.volatileChanges = Suppliers.memoize(() -> Plans.isVolatile(write.changes()));
-        this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), mayDeleteRows, mayDeleteRows, executor));
+        this.singleProgram = Suppliers.memoize(() -> new PointProgram(plan.numberRows(), mayDeleteRows, executor));
         this.batchProgram = Suppliers.memoize(() -> new PointProgram(
                 plan.hasListedRows()
                         ? plan.numberListedRows()
                         : plan.readParametersFrom(PARAMETERS_NAME, parameterTypes),
+                mayDeleteRows,
                 executor));
     }
 

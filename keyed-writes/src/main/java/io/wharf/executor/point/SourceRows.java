@@ -83,8 +83,11 @@ public final class SourceRows {
             prefetched = context.cancellation().runWithCancellableWaits(() -> {
                 TargetRows targets = reader.readRows(reader.selectKeys(source), context);
                 TableState table = state.getTableState(reader.getTableId());
-                if (write.mayDeleteRows() && !table.getProjections().isEmpty()) {
-                    reader.prefetchRemovedRows(state.getStorage(), table, targets);
+                if (write.mayDeleteRows()) {
+                    table.getTree().prefetchIdsOfAddresses(targets.listAddresses());
+                    if (!table.getProjections().isEmpty()) {
+                        reader.prefetchRemovedRows(state.getStorage(), table, targets);
+                    }
                 }
                 return new Prefetched(state, targets);
             });

@@ -232,7 +232,8 @@ public final class ParquetFileCache implements DataFileCache {
             return null;
         }
         int[] slotIndexes = RowSlotDecoder.listSlotIndexes(file.getDescriptor().getRowSlots(), positions);
-        return slotRows.areSlotsCheaper(file, columnCount, slotIndexes, estimateMissingBytesQuickly(file, storedColumns))
+        return slotRows.areSlotsCheaper(
+                        file, columnCount, slotIndexes, estimateMissingBytesQuickly(file, storedColumns))
                 ? slotIndexes
                 : null;
     }

@@ -196,6 +196,21 @@ public final class SegmentTree {
         loads.loadPages();
     }
 
+    /** Loads, in one round trip, the pages that have the row ids of {@code addresses}. Negative ones are ignored. */
+    public void prefetchIdsOfAddresses(long[] addresses) {
+        if (!hasStoredSets()) {
+            return;
+        }
+        PageLoads loads = new PageLoads();
+        for (long address : addresses) {
+            TableSegment segment = findFloor(address);
+            if (segment != null && segment.getRows().getRowIds() instanceof StoredIds ids) {
+                ids.requestRank((int) (address - segment.getFirstRowId()), loads);
+            }
+        }
+        loads.loadPages();
+    }
+
     public List<TableSegment> listPartialSegments() {
         List<TableSegment> segments = new ArrayList<>();
         collectSegments(root, 0, Long.MAX_VALUE, node -> node.hasPartialRows, segments);

@@ -1,7 +1,5 @@
 package io.wharf.table.projection.state;
 
-import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.memory.MemoryPool;
@@ -13,6 +11,8 @@ import io.wharf.table.TableStorage;
 import io.wharf.table.state.TableDifference;
 import io.wharf.table.state.TableState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
