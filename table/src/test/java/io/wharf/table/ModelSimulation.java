@@ -275,11 +275,12 @@ final class ModelSimulation {
     }
 
     private void commitTransaction(Transaction transaction) {
+        checkPreview(transaction);
         database.evictStoredSets();
         if (random.nextBoolean()) {
             database.head.prefetchDeletes(transaction.workspace.toChanges());
         }
-        checkPreview(transaction);
+
         if (!findConflicts(transaction).isEmpty()) {
             assertFails(SqlState.SERIALIZATION_FAILURE, () -> database.commitWorkspace(transaction.workspace));
             return;
@@ -297,6 +298,7 @@ final class ModelSimulation {
         } else {
             assertContent(previousHead, committedRows);
             committedRows = rows;
+            database.evictStoredSets();
             follower = follower.applyChanges(changes);
         }
     }

@@ -14,8 +14,8 @@ final class DecodedSet {
     /** By page index. */
     final @Nullable Object[] pages;
 
-    /** For a set of positions: the page of each 65,536 positions. */
-    final @Nullable SparseBitmap[] blocks;
+    /** For a set of positions: the {@link SparseBitmap#getPage pages of the bitmaps}, each of 4,096 positions. */
+    final long[] @Nullable [] bitmapPages;
 
     /** Guarded by the cache. */
     long heapBytes;
@@ -24,7 +24,7 @@ final class DecodedSet {
         this.set = set;
         directory = set.decodeDirectory();
         pages = new Object[directory.getPageCount()];
-        blocks = new SparseBitmap[set.getBlockCount()];
+        bitmapPages = new long[set.getBitmapPageCount()][];
         slot = new StoredSetCache.Slot();
     }
 

@@ -2,23 +2,28 @@ package io.wharf.table.deletes;
 
 import io.wharf.table.encoding.RowIdSet;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable set of positions, in copy-on-write pages of 64 words. It stores neither empty pages nor zero words, and finds any
- * word in constant time. Compared by content.
+ * An immutable set of positions, in copy-on-write pages of 64 words. It finds any word in constant time. A small set omits its empty
+ * pages and a sparse page its zero words, while dense ones are plain arrays, which are several times faster. Compared by content.
  */
 public final class SparseBitmap {
-    private static final int WORDS_PER_PAGE = 64;
+    static final int WORDS_PER_PAGE = 64;
     private static final int PAGES_PER_GROUP = 32;
+    private static final int MIN_DENSE_WORD_COUNT = 16;
+    private static final int MIN_DENSE_PAGE_COUNT = 24;
 
     /** The array header, and the reference to the array. */
     private static final int PAGE_OVERHEAD_BYTES = 24;
 
     private static final long[] EMPTY_PAGE = {0};
+    private static final long[][] NO_PAGES = {};
 
-    public static final SparseBitmap EMPTY = new SparseBitmap(new long[0], new long[][] {EMPTY_PAGE}, 0, 0);
+    public static final SparseBitmap EMPTY = new SparseBitmap(null, NO_PAGES, 0, 0, 0);
 
     /** Receives the non-zero words of a set in ascending order. */
     public interface WordVisitor {
@@ -26,18 +31,23 @@ public final class SparseBitmap {
     }
 
     /** For each 32 pages: the number of earlier non-empty pages in the upper half, and a flag for each non-empty page in the lower. */
-    private final long[] groups;
+    private final long @Nullable [] groups;
 
-    /** {@link #EMPTY_PAGE}, and the non-empty pages. Each has a word of flags for its non-zero words, which follow. */
+    /**
+     * By page index; or with {@link #groups}, {@link #EMPTY_PAGE} and then the non-empty pages. A page has all 64 words, or else a word of flags
+     * for its non-zero words and then those.
+     */
     private final long[][] pages;
 
     private final int size;
+    private final int pageCount;
     private final long pageBytes;
 
-    private SparseBitmap(long[] groups, long[][] pages, int size, long pageBytes) {
+    private SparseBitmap(long @Nullable [] groups, long[][] pages, int size, int pageCount, long pageBytes) {
         this.groups = groups;
         this.pages = pages;
         this.size = size;
+        this.pageCount = pageCount;
         this.pageBytes = pageBytes;
     }
 
@@ -69,7 +79,7 @@ public final class SparseBitmap {
 
     /** Returns the heap without the pages that {@code other} has too. */
     public long measureUnsharedBytes(SparseBitmap other) {
-        long sizeBytes = groups == other.groups ? 0 : measureTables();
+        long sizeBytes = pages == other.pages ? 0 : measureTables();
         for (int pageIndex = findNextPage(0); pageIndex >= 0; pageIndex = findNextPage(pageIndex + 1)) {
             sizeBytes += getPage(pageIndex) == other.getPage(pageIndex) ? 0 : measurePage(getPage(pageIndex));
         }
@@ -94,10 +104,10 @@ public final class SparseBitmap {
         for (int pageIndex = findNextPage(0); pageIndex >= 0; pageIndex = findNextPage(pageIndex + 1)) {
             long[] page = getPage(pageIndex);
             long[] otherPage = other.getPage(pageIndex);
-            int rank = 1;
-            for (long flags = page == otherPage ? 0 : page[0]; flags != 0; flags &= flags - 1) {
+            for (long flags = page == otherPage ? 0 : getWordFlags(page); flags != 0; flags &= flags - 1) {
                 int offset = Long.numberOfTrailingZeros(flags);
-                long word = page[rank++] & ~readWord(otherPage, offset);
+                long word = readWord(page, offset) & ~readWord(otherPage, offset);
+
                 if (word != 0) {
                     visitor.visitWord(pageIndex * WORDS_PER_PAGE + offset, word);
                 }
@@ -156,28 +166,47 @@ public final class SparseBitmap {
     }
 
     private long measureTables() {
-        return 4L * PAGE_OVERHEAD_BYTES + (long) Long.BYTES * groups.length;
+        return 4L * PAGE_OVERHEAD_BYTES
+                + (long) Long.BYTES * (groups == null ? pages.length - pageCount : groups.length);
     }
 
     private static long measurePage(long[] page) {
         return page == EMPTY_PAGE ? 0 : PAGE_OVERHEAD_BYTES + (long) Long.BYTES * page.length;
     }
 
-    private long[] getPage(int pageIndex) {
+    long[] getPage(int pageIndex) {
+        if (groups == null) {
+            return pageIndex < pages.length ? pages[pageIndex] : EMPTY_PAGE;
+        }
         int groupIndex = pageIndex >>> 5;
         long group = groupIndex < groups.length ? groups[groupIndex] : 0;
         int flags = (int) group << ~pageIndex;
         return pages[((int) (group >>> 32) + Integer.bitCount(flags)) & (flags >> 31)];
     }
 
-    /** Only the lowest 6 bits of {@code offset} count. There is no branch, because the flags are unpredictable. */
-    private static long readWord(long[] page, int offset) {
+    /** Only the lowest 6 bits of {@code offset} count. It does not branch on the flags, which are unpredictable. */
+    static long readWord(long[] page, int offset) {
+        if (page.length == WORDS_PER_PAGE) {
+            return page[offset & (WORDS_PER_PAGE - 1)];
+        }
         long flags = page[0] << ~offset;
         return page[Long.bitCount(flags)] & (flags >> 63);
     }
 
+    /** Returns flags for at least the non-zero words. */
+    private static long getWordFlags(long[] page) {
+        return page.length == WORDS_PER_PAGE ? -1L : page[0];
+    }
+
     /** Returns the first non-empty page from {@code pageIndex}, or -1. */
     private int findNextPage(int pageIndex) {
+        if (groups == null) {
+            int index = pageIndex;
+            while (index < pages.length && pages[index] == EMPTY_PAGE) {
+                index++;
+            }
+            return index < pages.length ? index : -1;
+        }
         int ignoredFlags = ~(-1 << pageIndex);
         for (int groupIndex = pageIndex >>> 5; groupIndex < groups.length; groupIndex++, ignoredFlags = 0) {
             int flags = (int) groups[groupIndex] & ~ignoredFlags;
@@ -190,14 +219,14 @@ public final class SparseBitmap {
 
     /** Derives one set from another. Not thread-safe. */
     public static final class Editor {
-        private static final long[][] NO_PAGES = {};
 
         private final SparseBitmap original;
 
         /** All 64 words of each changed page. */
         private long[] @Nullable [] changedPages = NO_PAGES;
 
-        private int changedPageCount;
+        private final IntArrayList changedIndexes = new IntArrayList(0);
+
         private int size;
 
         private Editor(SparseBitmap original) {
@@ -211,7 +240,7 @@ public final class SparseBitmap {
 
         /** Returns the heap that {@link #build} would release. */
         public long getHeapBytes() {
-            return (long) Long.BYTES * (changedPageCount * WORDS_PER_PAGE + changedPages.length);
+            return (long) Long.BYTES * (changedIndexes.size() * WORDS_PER_PAGE + changedPages.length);
         }
 
         public long getWord(int wordIndex) {
@@ -235,43 +264,63 @@ public final class SparseBitmap {
             }
         }
 
+        /** The result may have the editor's pages, so no edit may follow. */
         public SparseBitmap build() {
-            if (changedPageCount == 0 || size == 0) {
+            if (changedIndexes.isEmpty() || size == 0) {
                 return size == 0 ? EMPTY : original;
             }
-            long[] groups =
-                    new long[Math.max(original.groups.length, Math.ceilDiv(changedPages.length, PAGES_PER_GROUP))];
-            long[][] pages = new long[original.pages.length + changedPageCount][];
-            pages[0] = EMPTY_PAGE;
-            int pageCount = 0;
+            long[][] pages = copyPageTable();
+            int pageCount = original.pageCount;
             long pageBytes = original.pageBytes;
-            for (int groupIndex = 0; groupIndex < groups.length; groupIndex++) {
-                long group = (long) pageCount << 32;
-                for (int offset = 0; offset < PAGES_PER_GROUP; offset++) {
-                    long[] page = original.getPage(groupIndex * PAGES_PER_GROUP + offset);
-                    long[] words = findChangedPage(groupIndex * PAGES_PER_GROUP + offset);
-                    if (words != null) {
-                        pageBytes -= measurePage(page);
-                        page = compressPage(words);
-                        pageBytes += measurePage(page);
-                    }
-                    if (page != EMPTY_PAGE) {
-                        group |= 1L << offset;
-                        pages[++pageCount] = page;
-                    }
-                }
-                groups[groupIndex] = group;
+            for (int index = 0; index < changedIndexes.size(); index++) {
+                int pageIndex = changedIndexes.getInt(index);
+                long[] page = compressPage(Objects.requireNonNull(changedPages[pageIndex]));
+                pageCount += (page == EMPTY_PAGE ? 0 : 1) - (pages[pageIndex] == EMPTY_PAGE ? 0 : 1);
+                pageBytes += measurePage(page) - measurePage(pages[pageIndex]);
+                pages[pageIndex] = page;
             }
-            return new SparseBitmap(groups, Arrays.copyOf(pages, pageCount + 1), size, pageBytes);
+            if (pageCount >= MIN_DENSE_PAGE_COUNT || pageCount == pages.length) {
+                return new SparseBitmap(null, pages, size, pageCount, pageBytes);
+            }
+            long[] groups = new long[Math.ceilDiv(pages.length, PAGES_PER_GROUP)];
+            long[][] usedPages = new long[pageCount + 1][];
+            usedPages[0] = EMPTY_PAGE;
+            for (int pageIndex = 0, rank = 0; pageIndex < pages.length; pageIndex++) {
+                if (pageIndex % PAGES_PER_GROUP == 0) {
+                    groups[pageIndex / PAGES_PER_GROUP] = (long) rank << 32;
+                }
+                if (pages[pageIndex] != EMPTY_PAGE) {
+                    groups[pageIndex / PAGES_PER_GROUP] |= 1L << (pageIndex % PAGES_PER_GROUP);
+                    usedPages[++rank] = pages[pageIndex];
+                }
+            }
+            return new SparseBitmap(groups, usedPages, size, pageCount, pageBytes);
+        }
+
+        /** Returns the original pages by page index, with room for the changed ones. */
+        private long[][] copyPageTable() {
+            long[] groups = original.groups;
+            long[][] plainPages = groups == null ? original.pages : NO_PAGES;
+            long[][] pages = Arrays.copyOf(
+                    plainPages,
+                    Math.max(
+                            changedPages.length, groups == null ? plainPages.length : groups.length * PAGES_PER_GROUP));
+            Arrays.fill(pages, plainPages.length, pages.length, EMPTY_PAGE);
+            for (int index = groups == null ? -1 : original.findNextPage(0);
+                    index >= 0;
+                    index = original.findNextPage(index + 1)) {
+                pages[index] = original.getPage(index);
+            }
+            return pages;
         }
 
         private static long[] compressPage(long[] words) {
             long flags = 0;
             for (int offset = 0; offset < WORDS_PER_PAGE; offset++) {
-                flags |= (words[offset] == 0 ? 0L : 1L) << offset;
+                flags |= (words[offset] | -words[offset]) >>> 63 << offset;
             }
-            if (flags == 0) {
-                return EMPTY_PAGE;
+            if (flags == 0 || Long.bitCount(flags) >= MIN_DENSE_WORD_COUNT) {
+                return flags == 0 ? EMPTY_PAGE : words;
             }
             long[] page = new long[1 + Long.bitCount(flags)];
             page[0] = flags;
@@ -291,15 +340,16 @@ public final class SparseBitmap {
                 if (pageIndex >= changedPages.length) {
                     changedPages = Arrays.copyOf(changedPages, HashCommon.nextPowerOfTwo(pageIndex + 1));
                 }
-                words = new long[WORDS_PER_PAGE];
                 long[] page = original.getPage(pageIndex);
-                int rank = 1;
-                for (long flags = page[0]; flags != 0; flags &= flags - 1) {
-                    words[Long.numberOfTrailingZeros(flags)] = page[rank++];
+                words = page.length == WORDS_PER_PAGE ? page.clone() : new long[WORDS_PER_PAGE];
+                for (long flags = page.length == WORDS_PER_PAGE ? 0 : page[0]; flags != 0; flags &= flags - 1) {
+                    int offset = Long.numberOfTrailingZeros(flags);
+                    words[offset] = readWord(page, offset);
                 }
                 changedPages[pageIndex] = words;
-                changedPageCount++;
+                changedIndexes.add(pageIndex);
             }
+
             return words;
         }
     }

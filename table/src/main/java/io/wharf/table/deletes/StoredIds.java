@@ -122,7 +122,7 @@ public final class StoredIds extends StoredSet implements RowIds {
     }
 
     @Override
-    int getBlockCount() {
+    int getBitmapPageCount() {
         return 0;
     }
 

@@ -110,8 +110,8 @@ public abstract sealed class StoredSet permits StoredPositions, StoredIds {
         return new PageAddress(object, checksumSeed, offset + start, pages.getOffset(pageIndex + 1) - start);
     }
 
-    /** Returns the length of {@link DecodedSet#blocks}. */
-    abstract int getBlockCount();
+    /** Returns the length of {@link DecodedSet#bitmapPages}. */
+    abstract int getBitmapPageCount();
 
     /** Stores the decoded {@code content} of a page in {@code decoded}, and returns its heap size. */
     abstract long decodePage(DecodedSet decoded, int pageIndex, ByteBuffer content);

@@ -82,7 +82,9 @@ public final class StoredSetCache implements RevocableMemory {
             sets.put(set, decoded);
             addBytes(
                     decoded,
-                    BYTES_PER_SET + (long) BYTES_PER_DIRECTORY_ENTRY * (decoded.pages.length + decoded.blocks.length));
+                    BYTES_PER_SET
+                            + (long) BYTES_PER_DIRECTORY_ENTRY * decoded.pages.length
+                            + (long) Long.BYTES * decoded.bitmapPages.length);
         }
         return decoded;
     }

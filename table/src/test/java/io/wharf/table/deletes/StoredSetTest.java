@@ -49,9 +49,10 @@ class StoredSetTest {
         assertSameBits(firstBitmap.subtract(secondBitmap), difference);
         SparseBitmap.Editor editor = firstBitmap.createEditor();
         secondBitmap.visitWords(editor::clearWordBits);
-        assertSameBits(editor.build(), difference);
-        assertThat(editor.build().getHeapBytes())
-                .isCloseTo(firstBitmap.subtract(secondBitmap).getHeapBytes(), within(128L));
+        SparseBitmap edited = editor.build();
+        assertSameBits(edited, difference);
+        assertThat(edited.getHeapBytes())
+                .isCloseTo(firstBitmap.subtract(secondBitmap).getHeapBytes(), within(2100L));
         assertSameBits(firstBitmap, first);
     }
 
