@@ -90,6 +90,15 @@ final class Entries {
         return new LongVector(SqlType.BIGINT, size, null, values);
     }
 
+    /** Throws XX001 if the count of one of the net {@code entries} is negative. */
+    static void checkCounts(SignedRows entries) {
+        for (int row = 0; row < countEntries(entries); row++) {
+            if (entries.counts()[row] < 0) {
+                throw createNegativeCountError(entries.counts()[row]);
+            }
+        }
+    }
+
     static WharfException createNegativeCountError(long count) {
         return new WharfException(
                         SqlState.DATA_CORRUPTED,

@@ -5,6 +5,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.projection.SignedRows;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +28,14 @@ final class EntryRows implements RowStream {
 
     @Override
     public @Nullable RowBatch readBatch() {
-        while (entries == null || position == Entries.countEntries(entries)) {
+        if (entries == null || position == Entries.countEntries(entries)) {
             entries = source.readEntries();
             if (entries == null) {
                 return null;
             }
             position = 0;
-            if (Entries.countEntries(entries) > 0 && !hasRepetitions(entries)) {
+            Entries.checkCounts(entries);
+ if (!hasRepetitions(entries)) {
                 position = Entries.countEntries(entries);
                 return entries.rows();
             }
@@ -63,16 +65,7 @@ final class EntryRows implements RowStream {
         return sizeBytes;
     }
 
-    /** Throws XX001 if a count is negative. */
     private static boolean hasRepetitions(SignedRows entries) {
-        boolean hasRepetitions = false;
-        for (int row = 0; row < Entries.countEntries(entries); row++) {
-            long count = entries.counts()[row];
-            if (count < 0) {
-                throw Entries.createNegativeCountError(count);
-            }
-            hasRepetitions |= count > 1;
-        }
-        return hasRepetitions;
+        return Arrays.stream(entries.counts(), 0, Entries.countEntries(entries)).anyMatch(count -> count > 1);
     }
 }

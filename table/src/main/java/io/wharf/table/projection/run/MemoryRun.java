@@ -4,16 +4,11 @@ import io.wharf.table.projection.ProjectionShape;
 import io.wharf.table.projection.SignedRows;
 import io.wharf.table.proto.ProjectionPart;
 import java.io.ByteArrayOutputStream;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A run on the heap. It has the format of a stored part, so it is as compact and has the same totals. */
 public final class MemoryRun extends ProjectionRun {
-    /** Lower than that of stored runs, because pending runs are merged for each commit, and read without I/O. */
-    private static final int SIZE_RATIO = 2;
-
     /** The descriptor and the objects around it. */
     private static final int OVERHEAD_BYTES = 1024;
 
@@ -37,23 +32,6 @@ public final class MemoryRun extends ProjectionRun {
         }
         RunLayout layout = new RunLayout(shape);
         return writeRun(layout, RunOptions.DEFAULT, EntryMerge.mergeAll(PageLoader.createForMemory(layout), runs));
-    }
-
-    /** Returns runs with the entries of {@code runs} and {@code addedRun}. Their number is logarithmic in their entries. */
-    public static List<MemoryRun> appendRun(ProjectionShape shape, List<MemoryRun> runs, MemoryRun addedRun) {
-        List<MemoryRun> sortedRuns = Stream.concat(runs.stream(), Stream.of(addedRun))
-                .filter(run -> run.getEntryCount() > 0)
-                .sorted(Comparator.comparingLong(MemoryRun::getEntryCount))
-                .toList();
-        int inputCount = RunMergePolicy.countInputs(sortedRuns, MemoryRun::getEntryCount, SIZE_RATIO);
-        if (inputCount < 2) {
-            return sortedRuns;
-        }
-        return Stream.concat(
-                        Stream.of(mergeRuns(shape, sortedRuns.subList(0, inputCount))),
-                        sortedRuns.stream().skip(inputCount))
-                .filter(run -> run.getEntryCount() > 0)
-                .toList();
     }
 
     /** Returns this run without the entries whose time is before {@code time}. NULL times remain. */

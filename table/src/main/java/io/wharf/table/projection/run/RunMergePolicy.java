@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.ToLongFunction;
 
 /** Chooses which runs of one projection to merge. A query reads every run, so the policy is leveled. */
 public final class RunMergePolicy {
@@ -19,7 +18,7 @@ public final class RunMergePolicy {
     /** Smaller runs count as this large, because a run costs a query more than their merge costs. */
     private static final long MIN_ENTRY_COUNT = 1024;
 
-    static final int MAX_INPUT_COUNT = 64;
+    private static final int MAX_INPUT_COUNT = 64;
 
     /** A run is rewritten once about this share of its entries is below its time floor. */
     private static final double MAX_EXPIRED_SHARE = 0.3;
@@ -63,7 +62,7 @@ public final class RunMergePolicy {
         List<ProjectionRunRecord> idleRuns = sortBySize(
                 runs.stream().filter(run -> !excludedIds.contains(run.getId())).toList());
         int inputCount =
-                countInputs(idleRuns, run -> Math.max(MIN_ENTRY_COUNT, RunRecords.countEntries(run)), SIZE_RATIO);
+                countInputs(idleRuns);
         if (inputCount > 1) {
             return Optional.of(Merge.create(idleRuns.subList(0, inputCount).stream()
                     .map(ProjectionRunRecord::getId)
@@ -78,12 +77,12 @@ public final class RunMergePolicy {
     }
 
     /** Returns how many of the first {@code ascendingRuns} to merge. */
-    static <T> int countInputs(List<T> ascendingRuns, ToLongFunction<T> sizeFunction, int sizeRatio) {
+    private static int countInputs(List<ProjectionRunRecord> ascendingRuns) {
         int inputCount = 0;
         long smallerSize = 0;
         for (int index = 0; index < Math.min(ascendingRuns.size(), MAX_INPUT_COUNT); index++) {
-            long size = sizeFunction.applyAsLong(ascendingRuns.get(index));
-            if (size <= smallerSize * sizeRatio) {
+            long size = Math.max(MIN_ENTRY_COUNT, RunRecords.countEntries(ascendingRuns.get(index)));
+            if (size <= smallerSize * SIZE_RATIO) {
                 inputCount = index + 1;
             }
             smallerSize += size;

@@ -1,9 +1,11 @@
 package io.wharf.table.projection.run;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.projection.SignedRows;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of all runs that have some prefixes, and the ways in which one query reads them. One thread at a time uses it. */
 record RunSelection(PageLoader loader, List<? extends ProjectionRun> runs, RowBatch prefixes) {
@@ -32,19 +34,20 @@ record RunSelection(PageLoader loader, List<? extends ProjectionRun> runs, RowBa
     void addNetEntries(TimeRanges times, Totals totals) {
         EntryMerge merge = mergeEntries(times);
         try (Reservation memory = Reservation.openForQuery()) {
-            for (SignedRows entries = merge.readEntries(); entries != null; entries = merge.readEntries()) {
-                int entryCount = Entries.countEntries(entries);
-                int[] rows = new int[entryCount];
-                int[] tags = new int[entryCount];
-                int rowCount = times.selectRows(getLayout().getTimes(entries.rows()), 0, entryCount, rows, tags, 0);
-                for (int row = 0; row < entryCount; row++) {
-                    if (entries.counts()[row] < 0) {
-                        throw Entries.createNegativeCountError(entries.counts()[row]);
-                    }
-                }
+            while (!merge.isFinished()) {
                 memory.resizeTo(2 * totals.getSizeBytes());
-                totals.addEntries(entries.rows()::getColumn, entries.counts(), rows, tags, rowCount);
+                AllocationBudget.runStreamingStep(() -> addBatch(merge.readEntries(), times, totals));
             }
+        }
+    }
+
+    private void addBatch(@Nullable SignedRows entries, TimeRanges times, Totals totals) {
+        if (entries != null) {
+            Entries.checkCounts(entries);
+            int[] rows = new int[Entries.countEntries(entries)];
+            int[] tags = new int[rows.length];
+            int rowCount = times.selectRows(getLayout().getTimes(entries.rows()), 0, rows.length, rows, tags, 0);
+            totals.addEntries(entries.rows()::getColumn, entries.counts(), rows, tags, rowCount);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.wharf.table.projection.run;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.proto.ProjectionPart;
@@ -171,7 +172,7 @@ final class TotalsScan {
                         roundBytes + 2 * (totals.getSizeBytes() + (excess == null ? 0 : excess.getSizeBytes())));
                 loader.loadPages();
                 while (!round.isEmpty()) {
-                    finishVisit(round.removeLast());
+                    AllocationBudget.runStreamingStep(() -> finishVisit(round.removeLast()));
                 }
             }
         }

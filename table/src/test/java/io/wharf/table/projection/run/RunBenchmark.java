@@ -248,13 +248,17 @@ public final class RunBenchmark {
     }
 
     private void addPendingRuns(List<SignedRows> commits) {
-        List<MemoryRun> pending = List.of();
+        List<MemoryRun> pending = new ArrayList<>();
         long elapsedNanos = 0;
         for (int repetition = 0; repetition < 4; repetition++) {
-            pending = List.of();
+            pending.clear();
             long startNanos = THREADS.getCurrentThreadCpuTime();
             for (SignedRows commit : commits) {
-                pending = MemoryRun.appendRun(shape, pending, MemoryRun.create(shape, commit));
+                MemoryRun run = MemoryRun.create(shape, commit);
+                while (!pending.isEmpty() && pending.getLast().getEntryCount() <= run.getEntryCount()) {
+                    run = MemoryRun.mergeRuns(shape, List.of(pending.removeLast(), run));
+                }
+                pending.add(run);
             }
             elapsedNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
         }

@@ -70,7 +70,7 @@ class RunPropertyTest {
         private final ProjectionShape shape;
         private final RowModel model;
         private final PartUploader uploader;
-        private List<MemoryRun> memoryRuns = new ArrayList<>();
+        private final List<MemoryRun> memoryRuns = new ArrayList<>();
         private List<ProjectionRunRecord> storedRuns = new ArrayList<>();
 
         Scenario(Random random, TableStorage storage) {
@@ -99,7 +99,7 @@ class RunPropertyTest {
             SignedRows change = new SignedRows(RowBatch.of(shape.columnTypes(), rows), counts);
             if (random.nextInt(3) == 0) {
                 MemoryRun run = MemoryRun.create(uploader.layout(), uploader.options(), change);
-                memoryRuns = new ArrayList<>(MemoryRun.appendRun(shape, memoryRuns, run));
+                memoryRuns.add(memoryRuns.isEmpty() || random.nextBoolean() ? run : MemoryRun.mergeRuns(shape, List.of(memoryRuns.removeLast(), run)));
                 return;
             }
             try (RunWriter writer = new RunWriter(uploader)) {

@@ -104,6 +104,20 @@ class RunReaderTest {
     }
 
     @Test
+    void answersAfterEachStepOfAMergeOfRunsWithSpans() {
+        List<ProjectionRunRecord> runs = IntStream.range(0, 2)
+                .mapToObj(runIndex -> writeRun(IntStream.range(0, 60_000).filter(row -> (row % 5 < 2 ? 0 : 1) == runIndex), 1))
+                .map(run -> RunMerger.mergeRuns(scope, SHAPE, List.of(run, writeRun(IntStream.of(0), 1)), 2, _ -> {}).orElseThrow())
+                .toList();
+        assertThat(runs.getFirst().getParts(3).getSpansList()).isNotEmpty();
+        while (runs.size() > 1) {
+            runs = RunRecords.applyStep(runs, writeStep(runs, RunMergePolicy.chooseMerge(runs, Set.of()).orElseThrow())).orElseThrow();
+            assertThat(createReader(runs).readTotals(selectRows(0, 60_000), List.of(), List.of()).getRow(0))
+                    .containsExactly(0L, 60_002L);
+        }
+    }
+
+    @Test
     void findsMaximumBelowCancelledOnesWithoutScan() {
         Set<Integer> deletedRows = IntStream.range(0, ROW_COUNT)
                 .boxed()
@@ -236,7 +250,7 @@ class RunReaderTest {
     }
 
     private ProjectionMergeStep writeStep(List<ProjectionRunRecord> runs, RunMergePolicy.Merge merge) {
-        RunMerger.Plan plan = RunMerger.planStep(database.storage, SHAPE, runs, merge, 3);
+        RunMerger.Plan plan = RunMerger.planStep(database.storage, SHAPE, runs, merge, 1 + runs.getLast().getPartsCount() % 3);
         List<List<ProjectionPart>> parts = plan.tasks().stream()
                 .map(task -> RunMerger.runTask(scope, SHAPE, task, _ -> {}))
                 .toList();
