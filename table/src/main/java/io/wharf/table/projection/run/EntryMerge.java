@@ -5,14 +5,19 @@ import io.wharf.table.projection.SignedRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The net entries of some key ranges of several runs, in ascending or descending order. One thread at a time uses it. */
 final class EntryMerge implements EntrySource {
-    /** The leaves of all runs that one round trip reads, at most. */
-    private static final int MAX_LEAF_COUNT = 512;
+    /** The leaves of all runs that one round trip reads, at most, unless there are very many runs. */
+    private static final int MAX_LEAF_COUNT = 1024;
 
-    private static final int MIN_RUN_LEAF_COUNT = 8;
+    /** Keeps the decoded blocks of a merge of few runs in the processor's cache. */
+    private static final int MAX_DECODED_LEAF_COUNT = 128;
+
+    private static final int MAX_NARROW_INPUT_COUNT = 8;
+    private static final int MIN_RUN_LEAF_COUNT = 24;
     private static final int MAX_RUN_LEAF_COUNT = 128;
 
     /** A merge of some columns stalls at a key with more entries in one run. */
@@ -33,6 +38,8 @@ final class EntryMerge implements EntrySource {
 
         /** The unmerged entries that the cursor has returned. */
         Entries.@Nullable Slice block;
+
+        int lastBlockLength;
 
         Input(RunCursor cursor) {
             this.cursor = cursor;
@@ -57,8 +64,9 @@ final class EntryMerge implements EntrySource {
         layout = hasAllColumns ? loader.getLayout() : loader.getLayout().selectColumns(request.columnIndexes);
         int maxLeafCount =
                 Math.clamp(MAX_LEAF_COUNT / Math.max(1, runs.size()), MIN_RUN_LEAF_COUNT, MAX_RUN_LEAF_COUNT);
+        int blockLeafCount = Math.clamp(MAX_DECODED_LEAF_COUNT / Math.max(1, runs.size()), 2, 8);
         for (ProjectionRun run : runs) {
-            inputs.add(new Input(new RunCursor(loader, run, request, maxLeafCount)));
+            inputs.add(new Input(new RunCursor(loader, run, request, maxLeafCount, blockLeafCount)));
         }
     }
 
@@ -143,15 +151,23 @@ final class EntryMerge implements EntrySource {
             return block;
         }
         RowBatch rows = block.entries().rows();
-        int split = Entries.findFirst(
-                block.start(),
-                block.end(),
-                row -> (compareInOrder(rows, row, boundRows, boundRow) >= (hasAllColumns ? 1 : 0)) != isDescending);
+        IntPredicate remains = row -> compareInOrder(rows, row, boundRows, boundRow) >= (hasAllColumns ? 1 : 0);
+        if (remains.test(isDescending ? block.end() - 1 : block.start())) {
+            return new Entries.Slice(block.entries(), 0, 0);
+        }
+        int split = Entries.findFirst(block.start(), block.end(), row -> remains.test(row) != isDescending);
         Entries.Slice lower = new Entries.Slice(block.entries(), block.start(), split);
         Entries.Slice upper = new Entries.Slice(block.entries(), split, block.end());
         Entries.Slice remainder = isDescending ? lower : upper;
         input.block = remainder.start() < remainder.end() ? remainder : null;
         return isDescending ? upper : lower;
+    }
+
+    /** Each batch visits all inputs, and a short block makes the batch small. */
+    private boolean isShort(Input input) {
+        return inputs.size() > MAX_NARROW_INPUT_COUNT
+                && input.block != null
+                && 2 * (input.block.end() - input.block.start()) < input.lastBlockLength;
     }
 
     private boolean needsEntries(Input input) {
@@ -168,6 +184,7 @@ final class EntryMerge implements EntrySource {
     }
 
     private void appendBlock(Input input, Entries.Slice block) {
+        input.lastBlockLength = block.end();
         if (input.block == null) {
             input.block = block.end() == 0 ? null : block;
         } else {
@@ -182,7 +199,7 @@ final class EntryMerge implements EntrySource {
         while (true) {
             boolean isBlockMissing = false;
             for (Input input : inputs) {
-                while (needsEntries(input) && input.cursor.hasLoadedBlock()) {
+                while ((needsEntries(input) || isShort(input)) && input.cursor.hasLoadedBlock()) {
                     appendBlock(input, new Entries.Slice(input.cursor.takeBlock()));
                 }
                 isBlockMissing |= needsEntries(input) && !input.cursor.isExhausted();
@@ -192,7 +209,7 @@ final class EntryMerge implements EntrySource {
                 return;
             }
             for (Input input : inputs) {
-                if (needsEntries(input) || (input.cursor.isReadingAhead() && !input.cursor.hasLoadedBlock())) {
+                if (needsEntries(input) || input.cursor.needsReadAhead()) {
                     input.cursor.requestPages();
                 }
             }

@@ -35,7 +35,7 @@ final class EntryRows implements RowStream {
             }
             position = 0;
             Entries.checkCounts(entries);
- if (!hasRepetitions(entries)) {
+            if (!hasRepetitions(entries)) {
                 position = Entries.countEntries(entries);
                 return entries.rows();
             }

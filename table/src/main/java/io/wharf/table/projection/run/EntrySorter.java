@@ -1,5 +1,6 @@
 package io.wharf.table.projection.run;
 
+import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.LongVector;
@@ -7,14 +8,17 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.projection.SignedRows;
 import java.util.Arrays;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts entries, adds the counts of equal ones, and drops zeros. It is a natural merge sort, so it also merges sorted slices. */
 final class EntrySorter {
     private static final int RADIX_BITS = 9;
 
-    /** More than the slices of a merge. */
-    private static final int MIN_RADIX_RUN_COUNT = 128;
+    /** Fewer runs are merged in less time. */
+    private static final int MIN_RADIX_RUN_COUNT = 16;
 
     private final RunLayout layout;
     private final RowBatch rows;
@@ -24,6 +28,11 @@ final class EntrySorter {
 
     private final long[] prefixes;
     private final long[] times;
+
+    /** The result of {@link #findRanks} for each column, once many keys have been equal, as those of one commit often are. */
+    private long @Nullable [][] ranks;
+
+    private int tieCount;
 
     private EntrySorter(RunLayout layout, RowBatch rows) {
         this.layout = layout;
@@ -76,7 +85,54 @@ final class EntrySorter {
         if (times[left] != times[right]) {
             return times[left] < times[right] ? -1 : 1;
         }
-        return layout.compareOtherColumns(rows, left, rows, right);
+        return compareOtherColumns(left, right);
+    }
+
+    private int compareOtherColumns(int left, int right) {
+        if (ranks == null) {
+            if (++tieCount > rows.rowCount() / 2) {
+                ranks = rows.columns().stream().map(EntrySorter::findRanks).toArray(long[][]::new);
+            }
+            return layout.compareOtherColumns(rows, left, rows, right);
+        }
+        for (int index = layout.getPrefixCount() + 1; index < ranks.length; index++) {
+            long[] columnRanks = ranks[index];
+            int order = columnRanks.length > 0
+                    ? Long.compare(columnRanks[left], columnRanks[right])
+                    : ValueOrder.compareExactly(rows.getColumn(index), left, rows.getColumn(index), right);
+            if (order != 0) {
+                return order;
+            }
+        }
+        return 0;
+    }
+
+    /** Returns integers with the order of the values, or an empty array if those would cost too much. */
+    private static long[] findRanks(ColumnVector column) {
+        if (column instanceof LongVector longs && !hasNulls(column)) {
+            return longs.getValues();
+        }
+        if (!(column instanceof BytesVector)) {
+            return new long[0];
+        }
+        ValueCodes dictionary = new ValueCodes(column.getType());
+        long[] codes = dictionary.findCodes(column, Indexes.createRange(0, column.size()), column.size());
+        if (dictionary.getSize() > column.size() / 4) {
+            return new long[0];
+        }
+        ColumnVector values = dictionary.buildValues();
+        List<Integer> sortedCodes = IntStream.range(0, values.size())
+                .boxed()
+                .sorted((left, right) -> ValueOrder.compareExactly(values, left, values, right))
+                .toList();
+        int[] codeRanks = new int[values.size()];
+        for (int rank = 0; rank < codeRanks.length; rank++) {
+            codeRanks[sortedCodes.get(rank)] = rank;
+        }
+        for (int row = 0; row < codes.length; row++) {
+            codes[row] = codeRanks[(int) codes[row]];
+        }
+        return codes;
     }
 
     private int[] sortRows() {

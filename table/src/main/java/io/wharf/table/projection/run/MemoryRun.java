@@ -12,12 +12,15 @@ public final class MemoryRun extends ProjectionRun {
     /** The descriptor and the objects around it. */
     private static final int OVERHEAD_BYTES = 1024;
 
+    /** A smaller run is merged again before the queries of it have saved what its totals cost. */
+    private static final int MIN_TOTALS_ENTRY_COUNT = 2048;
+
     private MemoryRun(List<Part> parts, long timeFloor) {
         super(parts, timeFloor);
     }
 
     public static MemoryRun create(ProjectionShape shape, SignedRows rows) {
-        return create(new RunLayout(shape), RunOptions.DEFAULT, rows);
+        return create(new RunLayout(shape), chooseOptions(Entries.countEntries(rows)), rows);
     }
 
     static MemoryRun create(RunLayout layout, RunOptions options, SignedRows rows) {
@@ -31,7 +34,10 @@ public final class MemoryRun extends ProjectionRun {
             return runs.getFirst();
         }
         RunLayout layout = new RunLayout(shape);
-        return writeRun(layout, RunOptions.DEFAULT, EntryMerge.mergeAll(PageLoader.createForMemory(layout), runs));
+        return writeRun(
+                layout,
+                chooseOptions(runs.stream().mapToLong(MemoryRun::getEntryCount).sum()),
+                EntryMerge.mergeAll(PageLoader.createForMemory(layout), runs));
     }
 
     /** Returns this run without the entries whose time is before {@code time}. NULL times remain. */
@@ -43,6 +49,10 @@ public final class MemoryRun extends ProjectionRun {
     public long getSizeBytes() {
         return OVERHEAD_BYTES
                 + getParts().stream().mapToLong(Part::getHeapContentBytes).sum() * 5 / 4;
+    }
+
+    private static RunOptions chooseOptions(long entryCount) {
+        return entryCount < MIN_TOTALS_ENTRY_COUNT ? RunOptions.WITHOUT_TOTALS : RunOptions.DEFAULT;
     }
 
     private static MemoryRun writeRun(RunLayout layout, RunOptions options, EntrySource source) {

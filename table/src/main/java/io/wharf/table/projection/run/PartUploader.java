@@ -21,8 +21,7 @@ record PartUploader(UploadScope scope, RunLayout layout, RunOptions options, Con
 
     List<ProjectionPart> uploadParts(List<? extends ProjectionRun> runs) {
         TableStorage storage = scope.storage();
-        EntryMerge merge = EntryMerge.mergeAll(
-                new PageLoader(layout, new SequentialPageReader(storage.getObjectReader()), null), runs);
+        EntryMerge merge = EntryMerge.mergeAll(new PageLoader(layout, new SequentialPageReader(storage), null), runs);
         long maxEntryCount =
                 Math.min(1 << 30, MAX_FILES_PER_PART * storage.getOptions().fileRowCount());
         List<ProjectionPart> parts = new ArrayList<>();

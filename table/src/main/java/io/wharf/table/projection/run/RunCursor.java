@@ -21,9 +21,6 @@ final class RunCursor {
     /** A leaf with a large value counts as several. */
     private static final int BYTES_PER_WEIGHT = 16 << 10;
 
-    /** Keeps the decoded blocks of a merge in the processor's cache. */
-    private static final int MAX_BLOCK_LEAF_COUNT = 8;
-
     private static final class Item {
         final KeyRange range;
         final Part part;
@@ -44,6 +41,7 @@ final class RunCursor {
     private final PageLoader loader;
     private final boolean isDescending;
     private final int maxWindow;
+    private final int blockLeafCount;
     private final List<Integer> columnIndexes;
     private final List<SqlType> types;
 
@@ -56,7 +54,8 @@ final class RunCursor {
     /** How many leaves the next request has. It doubles with each block. */
     private int window;
 
-    RunCursor(PageLoader loader, ProjectionRun run, EntryMerge.Request request, int maxWindow) {
+    RunCursor(PageLoader loader, ProjectionRun run, EntryMerge.Request request, int maxWindow, int blockLeafCount) {
+        this.blockLeafCount = blockLeafCount;
         this.loader = loader;
         this.maxWindow = maxWindow;
         isDescending = request.isDescending();
@@ -84,9 +83,10 @@ final class RunCursor {
         return !items.isEmpty() && items.getFirst().isLoadedLeaf();
     }
 
-    /** Returns whether the cursor has read so much that it will probably need more. */
-    boolean isReadingAhead() {
-        return window > 2;
+    /** Returns whether the cursor will probably need more pages soon, so that it should join another cursor's round trip. */
+    boolean needsReadAhead() {
+        return window > 2
+                && items.stream().takeWhile(Item::isLoadedLeaf).limit(window).count() < window / 2;
     }
 
     /** Requests the next pages. It descends through the nodes that are loaded. */
@@ -113,7 +113,7 @@ final class RunCursor {
     /** Returns the selected entries of the next loaded leaves, in ascending order. */
     SignedRows takeBlock() {
         List<Entries.Slice> slices = new ArrayList<>();
-        for (int leafCount = 0; leafCount < Math.min(window, MAX_BLOCK_LEAF_COUNT) && hasLoadedBlock(); leafCount++) {
+        for (int leafCount = 0; leafCount < Math.min(window, blockLeafCount) && hasLoadedBlock(); leafCount++) {
             slices.add(selectEntries(items.removeFirst()));
         }
         window = Math.min(2 * window, maxWindow);

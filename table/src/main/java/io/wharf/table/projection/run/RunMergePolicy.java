@@ -18,7 +18,16 @@ public final class RunMergePolicy {
     /** Smaller runs count as this large, because a run costs a query more than their merge costs. */
     private static final long MIN_ENTRY_COUNT = 1024;
 
-    private static final int MAX_INPUT_COUNT = 64;
+    private static final int MAX_INPUT_COUNT = RunMerger.MAX_FAN_IN;
+
+    /**
+     * Beside other merges, a new one may have this fraction of their entries. So the runs of a bulk load wait, and are then merged in one
+     * pass, while those of steady ingest are still merged during a long merge.
+     */
+    private static final int CONCURRENT_MERGE_DIVISOR = 64;
+
+    /** A merge of up to this many entries takes about a second, and never waits for others. */
+    private static final long MAX_QUICK_ENTRY_COUNT = 4_000_000;
 
     /** A run is rewritten once about this share of its entries is below its time floor. */
     private static final double MAX_EXPIRED_SHARE = 0.3;
@@ -61,8 +70,15 @@ public final class RunMergePolicy {
         }
         List<ProjectionRunRecord> idleRuns = sortBySize(
                 runs.stream().filter(run -> !excludedIds.contains(run.getId())).toList());
-        int inputCount =
-                countInputs(idleRuns);
+        long activeEntryCount = runs.stream()
+                .filter(run -> excludedIds.contains(run.getId()))
+                .mapToLong(RunRecords::countEntries)
+                .sum();
+        int inputCount = countInputs(
+                idleRuns,
+                activeEntryCount <= MAX_QUICK_ENTRY_COUNT
+                        ? Long.MAX_VALUE
+                        : Math.max(MAX_QUICK_ENTRY_COUNT, activeEntryCount / CONCURRENT_MERGE_DIVISOR));
         if (inputCount > 1) {
             return Optional.of(Merge.create(idleRuns.subList(0, inputCount).stream()
                     .map(ProjectionRunRecord::getId)
@@ -77,12 +93,12 @@ public final class RunMergePolicy {
     }
 
     /** Returns how many of the first {@code ascendingRuns} to merge. */
-    private static int countInputs(List<ProjectionRunRecord> ascendingRuns) {
+    private static int countInputs(List<ProjectionRunRecord> ascendingRuns, long maxEntryCount) {
         int inputCount = 0;
         long smallerSize = 0;
         for (int index = 0; index < Math.min(ascendingRuns.size(), MAX_INPUT_COUNT); index++) {
             long size = Math.max(MIN_ENTRY_COUNT, RunRecords.countEntries(ascendingRuns.get(index)));
-            if (size <= smallerSize * SIZE_RATIO) {
+            if (size <= smallerSize * SIZE_RATIO && smallerSize + size <= maxEntryCount) {
                 inputCount = index + 1;
             }
             smallerSize += size;

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /** Merges stored runs in steps. A step is a few tasks for adjacent key ranges, which may run on different threads and nodes. */
 public final class RunMerger {
-    static final int MAX_FAN_IN = 128;
+    static final int MAX_FAN_IN = 256;
 
     /** A merge has about this many tasks, within the limits on their size. Each task ends a part. */
     private static final int TASKS_PER_MERGE = 16;

@@ -21,6 +21,6 @@ record RunOptions(
         int totalsPageRowCount) {
     static final RunOptions DEFAULT = new RunOptions(3072, 96, 24, 256, 48, 8, 96);
 
-    /** For a run that only a merge will read. */
-    static final RunOptions WITHOUT_TOTALS = new RunOptions(8192, 96, 24, 0, 0, 8, 96);
+    /** For a run that few queries will read. */
+    static final RunOptions WITHOUT_TOTALS = new RunOptions(3072, 96, 24, 0, 0, 8, 96);
 }

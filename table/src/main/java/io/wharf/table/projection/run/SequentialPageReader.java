@@ -1,6 +1,6 @@
 package io.wharf.table.projection.run;
 
-import io.wharf.table.cache.ObjectReader;
+import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.page.PageAddress;
 import io.wharf.table.page.PageChecksums;
@@ -11,22 +11,21 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** Reads the pages of a merge, which are nearly adjacent, as few large ranges that displace nothing from the cache. */
-record SequentialPageReader(ObjectReader objects) implements PageReader {
+record SequentialPageReader(TableStorage storage) implements PageReader {
     private static final int MAX_GAP_BYTES = 32 << 10;
 
     @Override
     public Supplier<List<ByteBuffer>> startReads(List<PageAddress> addresses) {
-        return () -> {
-            List<ByteBuffer> contents = new ArrayList<>(addresses.size());
-            while (contents.size() < addresses.size()) {
-                int end = contents.size() + 1;
-                while (end < addresses.size() && followsClosely(addresses.get(end - 1), addresses.get(end))) {
-                    end++;
-                }
-                readRange(addresses.subList(contents.size(), end), contents);
+        List<List<PageAddress>> ranges = new ArrayList<>();
+        for (PageAddress address : addresses) {
+            if (ranges.isEmpty() || !followsClosely(ranges.getLast().getLast(), address)) {
+                ranges.add(new ArrayList<>());
             }
-            return contents;
-        };
+            ranges.getLast().add(address);
+        }
+        return () -> storage.getIndexReaders().mapInParallel(ranges, this::readRange).stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static boolean followsClosely(PageAddress previous, PageAddress next) {
@@ -36,15 +35,16 @@ record SequentialPageReader(ObjectReader objects) implements PageReader {
                 && previous.object().getKey().equals(next.object().getKey());
     }
 
-    private void readRange(List<PageAddress> pages, List<ByteBuffer> contents) {
+    private List<ByteBuffer> readRange(List<PageAddress> pages) {
         long offset = pages.getFirst().offset();
         ByteRange range = ByteRange.createRange(
                 offset, pages.getLast().offset() + pages.getLast().length());
-        ByteBuffer bytes = objects.readRangesOnce(pages.getFirst().object(), List.of(range))
+        ByteBuffer bytes = storage.getObjectReader()
+                .readRangesOnce(pages.getFirst().object(), List.of(range))
                 .getFirst();
-        for (PageAddress page : pages) {
-            contents.add(PageChecksums.verifyPage(
-                    page, bytes.slice(bytes.position() + (int) (page.offset() - offset), page.length())));
-        }
+        return pages.stream()
+                .map(page -> PageChecksums.verifyPage(
+                        page, bytes.slice(bytes.position() + (int) (page.offset() - offset), page.length())))
+                .toList();
     }
 }

@@ -99,7 +99,10 @@ class RunPropertyTest {
             SignedRows change = new SignedRows(RowBatch.of(shape.columnTypes(), rows), counts);
             if (random.nextInt(3) == 0) {
                 MemoryRun run = MemoryRun.create(uploader.layout(), uploader.options(), change);
-                memoryRuns.add(memoryRuns.isEmpty() || random.nextBoolean() ? run : MemoryRun.mergeRuns(shape, List.of(memoryRuns.removeLast(), run)));
+                memoryRuns.add(
+                        memoryRuns.isEmpty() || random.nextBoolean()
+                                ? run
+                                : MemoryRun.mergeRuns(shape, List.of(memoryRuns.removeLast(), run)));
                 return;
             }
             try (RunWriter writer = new RunWriter(uploader)) {

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SqlType;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.store.InMemoryObjectStore;
@@ -106,13 +107,22 @@ class RunReaderTest {
     @Test
     void answersAfterEachStepOfAMergeOfRunsWithSpans() {
         List<ProjectionRunRecord> runs = IntStream.range(0, 2)
-                .mapToObj(runIndex -> writeRun(IntStream.range(0, 60_000).filter(row -> (row % 5 < 2 ? 0 : 1) == runIndex), 1))
-                .map(run -> RunMerger.mergeRuns(scope, SHAPE, List.of(run, writeRun(IntStream.of(0), 1)), 2, _ -> {}).orElseThrow())
+                .mapToObj(runIndex ->
+                        writeRun(IntStream.range(0, 60_000).filter(row -> (row % 5 < 2 ? 0 : 1) == runIndex), 1))
+                .map(run -> RunMerger.mergeRuns(scope, SHAPE, List.of(run, writeRun(IntStream.of(0), 1)), 2, _ -> {})
+                        .orElseThrow())
                 .toList();
         assertThat(runs.getFirst().getParts(3).getSpansList()).isNotEmpty();
         while (runs.size() > 1) {
-            runs = RunRecords.applyStep(runs, writeStep(runs, RunMergePolicy.chooseMerge(runs, Set.of()).orElseThrow())).orElseThrow();
-            assertThat(createReader(runs).readTotals(selectRows(0, 60_000), List.of(), List.of()).getRow(0))
+            runs = RunRecords.applyStep(
+                            runs,
+                            writeStep(
+                                    runs,
+                                    RunMergePolicy.chooseMerge(runs, Set.of()).orElseThrow()))
+                    .orElseThrow();
+            assertThat(createReader(runs)
+                            .readTotals(selectRows(0, 60_000), List.of(), List.of())
+                            .getRow(0))
                     .containsExactly(0L, 60_002L);
         }
     }
@@ -157,6 +167,29 @@ class RunReaderTest {
                         .mapToObj(row -> row * SECOND)
                         .toList());
         assertThat(countReadBytes()).isLessThan(countStoredBytes(runs) / 2);
+    }
+
+    @Test
+    void mergesManyRunsInOnePass() {
+        List<ProjectionRunRecord> runs = IntStream.range(0, 20)
+                .mapToObj(run ->
+                        writeRun(IntStream.range(0, 60_000).filter(row -> computeValue(row / 7) % 20 == run), 1))
+                .toList();
+        for (TimeOrder order : TimeOrder.values()) {
+            assertThat(
+                            createReader(runs)
+                                    .readRows(selectRows(0, 60_000), List.of(0), order, null)
+                                    .readAllBatches()
+                                    .stream()
+                                    .flatMapToLong(batch -> Arrays.stream(
+                                            ((LongVector) batch.getColumn(0)).getValues(), 0, batch.rowCount()))
+                                    .toArray())
+                    .isEqualTo(LongStream.range(0, 60_000)
+                            .map(row -> SECOND * (order == TimeOrder.DESCENDING ? 59_999 - row : row))
+                            .toArray());
+        }
+        assertThat(RunMerger.mergeRuns(scope, SHAPE, runs, 2, _ -> {}).map(RunRecords::countEntries))
+                .hasValue(60_000L);
     }
 
     @Test
@@ -229,6 +262,28 @@ class RunReaderTest {
         assertThat(RunMergePolicy.chooseMerge(runs, Set.of())).isEmpty();
     }
 
+    @Test
+    void defersLargeMergesBesideARunningOne() {
+        List<ProjectionRunRecord> runs = new ArrayList<>();
+        for (int entryCount : IntStream.range(0, 200)
+                .map(index -> index < 2 ? 1000 : 7_000_000)
+                .toArray()) {
+            runs.add(RunRecords.createRun(List.of(ProjectionPart.newBuilder()
+                            .setEntryCount(entryCount)
+                            .build()))
+                    .orElseThrow());
+        }
+        List<Long> ids = Lists.transform(runs, ProjectionRunRecord::getId);
+        assertThat(RunMergePolicy.chooseMerge(runs, Set.copyOf(ids.subList(2, 40)))
+                        .orElseThrow()
+                        .inputIds())
+                .isEqualTo(ids.subList(0, 2));
+        assertThat(RunMergePolicy.chooseMerge(runs, Set.copyOf(ids.subList(0, 40))))
+                .isEmpty();
+        assertThat(RunMergePolicy.chooseMerge(runs, Set.of()).orElseThrow().inputIds())
+                .isEqualTo(ids);
+    }
+
     private static long computeValue(int row) {
         return (row * 0x9E3779B97F4A7C15L) >>> 24;
     }
@@ -250,7 +305,8 @@ class RunReaderTest {
     }
 
     private ProjectionMergeStep writeStep(List<ProjectionRunRecord> runs, RunMergePolicy.Merge merge) {
-        RunMerger.Plan plan = RunMerger.planStep(database.storage, SHAPE, runs, merge, 1 + runs.getLast().getPartsCount() % 3);
+        RunMerger.Plan plan = RunMerger.planStep(
+                database.storage, SHAPE, runs, merge, 1 + runs.getLast().getPartsCount() % 3);
         List<List<ProjectionPart>> parts = plan.tasks().stream()
                 .map(task -> RunMerger.runTask(scope, SHAPE, task, _ -> {}))
                 .toList();
