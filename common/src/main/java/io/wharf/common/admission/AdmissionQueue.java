@@ -56,6 +56,11 @@ public final class AdmissionQueue {
                 requestPermit(false).completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS), cancellation);
     }
 
+    /** Waits for a permit, which the caller then releases, for work that continues an admitted query. */
+    public void acquireAdmittedPermit(Cancellation cancellation) {
+        awaitGrant(requestPermit(true), cancellation);
+    }
+
     /** Takes a permit, which the caller then releases, if one is free. No request waits then. */
     public synchronized boolean tryAcquirePermit() {
         boolean isFree = freeCount > 0;

@@ -7,6 +7,7 @@ import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.runtime.FallbackException;
+import io.wharf.executor.local.runtime.ProjectionAdmission;
 import io.wharf.executor.local.summary.SummaryCache;
 import io.wharf.optimizer.placement.ExpressionPlacement;
 import io.wharf.optimizer.rewrite.IntervalSums;
@@ -32,6 +33,8 @@ public final class LocalExecutor implements AutoCloseable {
     private final ColumnCache columns;
     private final SummaryCache summaries;
     private final long blockCacheBytes;
+    private final ProjectionAdmission projectionAdmission =
+            new ProjectionAdmission(Runtime.getRuntime().availableProcessors());
 
     public LocalExecutor(QueryExecutor general, DataFileCache files, ColumnCache.Settings cacheSettings) {
         this(general, files, cacheSettings, SummaryCache.Settings.createDefault());
@@ -67,7 +70,8 @@ public final class LocalExecutor implements AutoCloseable {
         try {
             Plan rewritten = IntervalSums.rewritePlan(
                     JsonbEquality.rewritePlan(ExpressionPlacement.placeForLazyExecution(plan)));
-            return new LocalQuery(rewritten, () -> new Planner(rewritten, columns, summaries, general), columns);
+            return new LocalQuery(
+                    rewritten, () -> new Planner(rewritten, columns, summaries, general), columns, projectionAdmission);
         } catch (FallbackException e) {
             LOGGER.debug("The query has no local form: {}", e.getMessage());
             return null;

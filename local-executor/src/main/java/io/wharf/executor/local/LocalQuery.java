@@ -11,6 +11,7 @@ import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
+import io.wharf.executor.local.runtime.ProjectionAdmission;
 import io.wharf.executor.local.runtime.ProjectionNotes;
 import io.wharf.executor.local.runtime.Subquery;
 import io.wharf.executor.local.summary.SummaryPlanner;
@@ -39,11 +40,13 @@ final class LocalQuery implements PhysicalPlan {
     private final Operator root;
     private final IdentityHashMap<Plan, Subquery> subqueries;
     private final ColumnCache columns;
+    private final ProjectionAdmission admission;
     private final @Nullable SummaryPlanner summaries;
     private final boolean hasProjectionAggregate;
 
     /** Throws {@link FallbackException} if {@code plan} has no local form. */
-    LocalQuery(Plan plan, Supplier<Planner> plannerFactory, ColumnCache columns) {
+    LocalQuery(Plan plan, Supplier<Planner> plannerFactory, ColumnCache columns, ProjectionAdmission admission) {
+        this.admission = admission;
         Planner planner = plannerFactory.get();
         this.plan = plan;
         this.outputs = plan.outputs();
@@ -68,6 +71,7 @@ final class LocalQuery implements PhysicalPlan {
     private @Nullable RowStream tryExecute(
             ExecutionContext context, boolean retriesAfterEviction, Consumer<Execution> observer) {
         Execution execution = new Execution(context, subqueries);
+        execution.setProjectionAdmission(admission);
         observer.accept(execution);
         long unmapCount = columns.getUnmapCount();
         try {
@@ -141,7 +145,7 @@ final class LocalQuery implements PhysicalPlan {
         Planner planner = plannerFactory.get();
         planner.setProfiler(profiler);
         RunObserver observer = new RunObserver();
-        RowStream rows = new LocalQuery(plan, () -> planner, columns).tryExecute(context, true, observer);
+        RowStream rows = new LocalQuery(plan, () -> planner, columns, admission).tryExecute(context, true, observer);
         return rows == null
                 ? null
                 : new QueryProfile(

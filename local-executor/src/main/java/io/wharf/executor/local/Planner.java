@@ -429,10 +429,9 @@ final class Planner {
     }
 
     private Operator addProjections(Plan.Aggregate aggregate, Operator input, Operator tableAggregate) {
-        Operator operator = ProjectionAggregate.compileAggregate(
-                aggregate, input, ProjectionAdvisor.addAdvice(aggregate, input, tableAggregate, columns));
+        Operator operator = ProjectionAggregate.compileAggregate(aggregate, input, tableAggregate);
         hasProjectionAggregate |= ProjectionAggregate.mayAvoidScan(operator);
-        return operator;
+        return ProjectionAdvisor.addAdvice(aggregate, input, operator, columns);
     }
 
     private Operator compileWindow(Plan.Window window, List<Expression> conditions) {

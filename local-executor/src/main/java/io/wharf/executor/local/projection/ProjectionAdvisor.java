@@ -1,6 +1,7 @@
 package io.wharf.executor.local.projection;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.ProjectionColumns;
@@ -27,12 +28,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Designs the projection that would serve one aggregate, and records it for {@code wharf_index_advice} after a costly run without one. */
+/** Designs the projection that would serve one aggregate, and records it for {@code wharf_index_advice} after a costly run. */
 public final class ProjectionAdvisor {
     private static final long MIN_TABLE_ROW_COUNT = 1_000_000;
     private static final long MIN_SLOW_NANOS = Duration.ofMillis(100).toNanos();
@@ -55,10 +57,10 @@ public final class ProjectionAdvisor {
         this.scan = input.access().getScan();
     }
 
-    /** Returns {@code tableAggregate}, which computes {@code plan} from {@code input}, with the recording. */
-    public static Operator addAdvice(Plan.Aggregate plan, Operator input, Operator tableAggregate, ColumnCache cache) {
+    /** Returns {@code operator}, which computes {@code plan} from {@code input}, with the recording. */
+    public static Operator addAdvice(Plan.Aggregate plan, Operator input, Operator operator, ColumnCache cache) {
         if (!(input instanceof Pipeline pipeline)) {
-            return tableAggregate;
+            return operator;
         }
         Supplier<Optional<IndexDefinition>> advice =
                 Suppliers.memoize(() -> new ProjectionAdvisor(plan, pipeline).designProjection());
@@ -66,7 +68,7 @@ public final class ProjectionAdvisor {
             long startNanos = System.nanoTime();
             Rows rows;
             try {
-                rows = tableAggregate.execute(execution);
+                rows = operator.execute(execution);
             } catch (FallbackException fallback) {
                 recordRun(pipeline, advice, cache, execution);
                 throw fallback;
@@ -90,7 +92,7 @@ public final class ProjectionAdvisor {
         }
     }
 
-    /** Returns empty if no condition reads a date or timestamp column. */
+    /** Returns empty if no condition reads a date or timestamp column, or the table has such a projection. */
     private Optional<IndexDefinition> designProjection() {
         Set<Symbol> prefix = new LinkedHashSet<>();
         Symbol time = null;
@@ -122,7 +124,29 @@ public final class ProjectionAdvisor {
         keys.forEach(groupSymbols::remove);
         keys.forEach(entrySymbols::remove);
         groupSymbols.removeAll(entrySymbols);
-        return Optional.of(describeIndex(keys));
+        IndexDefinition advice = describeIndex(keys);
+        return scan.table().indexes().stream().anyMatch(index -> includesAdvice(index, advice))
+                ? Optional.empty()
+                : Optional.of(advice);
+    }
+
+    private static boolean includesAdvice(IndexDefinition index, IndexDefinition advice) {
+        ProjectionDefinition declared = index.projection();
+        ProjectionDefinition advised = Objects.requireNonNull(advice.projection());
+        return declared != null
+                && Lists.transform(index.keys(), IndexDefinition.Key::columnId)
+                        .equals(Lists.transform(advice.keys(), IndexDefinition.Key::columnId))
+                && index.columnIds().containsAll(advice.columnIds())
+                && advised.groupings().stream()
+                        .allMatch(grouping ->
+                                declared.groupings().stream().anyMatch(other -> other.containsAll(grouping)))
+                && advised.measures().stream()
+                        .allMatch(measure -> measure.argument() == null
+                                || declared.measures().contains(measure)
+                                || (measure.function().equals("sum")
+                                        && declared.measures()
+                                                .contains(
+                                                        new ProjectionDefinition.Measure("avg", measure.argument()))));
     }
 
     private boolean isKeyLookup(Expression condition) {

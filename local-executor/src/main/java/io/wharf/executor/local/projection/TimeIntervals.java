@@ -87,7 +87,8 @@ final class TimeIntervals {
         if (selection.isEmpty()) {
             return List.of();
         } else if (steps.isEmpty()) {
-            return List.of(selection.readTotals(new long[] {selection.minimumTime()}, groupColumnIndexes, measures));
+            return List.of(selection.readTotals(
+                    new long[] {selection.minimumTime()}, groupColumnIndexes, measures, execution));
         }
         List<RowBatch> batches = new ArrayList<>(1);
         ProjectionSelection remainder = isOrdinaryTime(selection.minimumTime()) ? selection : skipToFirstRow(selection);
@@ -98,7 +99,7 @@ final class TimeIntervals {
             if (!holdsAtEnds(times, hasRemainder, remainder.maximumTime())) {
                 return null;
             }
-            RowBatch totals = remainder.readTotals(times, groupColumnIndexes, measures);
+            RowBatch totals = remainder.readTotals(times, groupColumnIndexes, measures, execution);
             batches.add(replaceIndexes(totals, times, hasRemainder ? times.length - 1 : -1));
             if (batches.getLast().rowCount() == totals.rowCount()) {
                 return batches;

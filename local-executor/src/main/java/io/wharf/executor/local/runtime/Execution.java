@@ -35,6 +35,9 @@ public final class Execution {
         boolean yields = true;
         final Set<String> searchedIndexNames = new TreeSet<>();
 
+        /** Null for background work, which has limits of its own. */
+        ProjectionAdmission.@Nullable Run projectionReads;
+
         /** Null unless the run is for EXPLAIN. */
         @Nullable
         ProjectionNotes projectionNotes;
@@ -104,6 +107,7 @@ public final class Execution {
         Execution attempt = new Execution(workContext, workSubqueries);
         attempt.budget.remainingRowCount = Math.min(maxRowCount, budget.remainingRowCount);
         attempt.budget.isFixed = true;
+        attempt.budget.projectionReads = budget.projectionReads;
         attempt.budget.projectionNotes = budget.projectionNotes;
         T result;
         try {
@@ -148,6 +152,24 @@ public final class Execution {
     /** Returns the mutable set of the stored indexes from which the run has taken rows. */
     public Set<String> getSearchedIndexNames() {
         return budget.searchedIndexNames;
+    }
+
+    /** Makes the run's reads of projections pass {@code admission}. */
+    public void setProjectionAdmission(ProjectionAdmission admission) {
+        budget.projectionReads = admission.startRun(context.cancellation());
+    }
+
+    /** See {@link ProjectionAdmission.Run#callRead}. */
+    public <T> T callProjectionRead(Supplier<T> read) {
+        return budget.projectionReads == null ? read.get() : budget.projectionReads.callRead(read);
+    }
+
+    /** See {@link ProjectionAdmission.Run#addWork}. */
+    public void addProjectionWork(long entryCount) {
+        context.cancellation().throwIfCancelled();
+        if (budget.projectionReads != null) {
+            budget.projectionReads.addWork(entryCount);
+        }
     }
 
     /** Makes the run record in {@code notes} how it uses projections. */

@@ -101,10 +101,11 @@ public final class ProjectionScan {
     /** Returns null if the projection may lack rows that the scan needs. */
     @Nullable
     ProjectionSelection bindSelection(ScanBounds columnBounds, Execution execution) {
-        ProjectionReader reader = ProjectionAccess.findReader(
+        ProjectionReader reader = execution
+                .callProjectionRead(() -> ProjectionAccess.findReader(
                         execution.getContext().snapshot(),
                         execution.getContext().snapshot().getTable(scan.table().id()),
-                        layout)
+                        layout))
                 .orElse(null);
         if (reader == null) {
             recordRefusal("it is not complete in this snapshot", execution);

@@ -170,7 +170,7 @@ public final class ProjectionScans {
             ProjectionSelection best = null;
             long limit = maxRowCount;
             for (ProjectionSelection selection : narrowed) {
-                long rowCount = selection.countRows();
+                long rowCount = selection.countRows(execution);
                 if (selection.getBoundColumnCount() == 0 && rowCount > MAX_UNKEYED_ROW_COUNT) {
                     selection
                             .scan()
@@ -253,7 +253,7 @@ public final class ProjectionScans {
     /** Returns an upper bound of the rows of {@link #tryReadRows} without keys, or -1 if that would return null. */
     public long countRows(Execution execution) {
         ProjectionSelection selection = chooseCoveringEntries(null, execution);
-        return selection == null ? -1 : selection.countRows();
+        return selection == null ? -1 : selection.countRows(execution);
     }
 
     /** Returns what a scan of the table would, with the hint {@code keys}, or null if no projection is the better source. */

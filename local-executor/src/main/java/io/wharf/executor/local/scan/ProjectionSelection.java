@@ -1,6 +1,7 @@
 package io.wharf.executor.local.scan;
 
 import io.wharf.common.AllocationBudget;
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.TypeKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
@@ -33,6 +34,9 @@ public record ProjectionSelection(
     /** How many rows of the budget the filters and joins may use for one entry. */
     private static final int ALLOWANCE_PER_ROW = 2 * Subquery.RUN_COST;
 
+    /** A reader checks for cancellation after about 128 pages, which count as this many streamed entries. */
+    private static final long ENTRIES_PER_CHECK = 20_000;
+
     public int getBoundColumnCount() {
         return prefixes.columns().size();
     }
@@ -55,19 +59,25 @@ public record ProjectionSelection(
     }
 
     /** Returns the exact number of rows, from stored totals. */
-    public long countRows() {
+    public long countRows(Execution execution) {
         if (isEmpty()) {
             return 0;
         }
-        RowBatch totals = readTotals(new long[] {minimumTime}, List.of(), List.of());
+        RowBatch totals = readTotals(new long[] {minimumTime}, List.of(), List.of(), execution);
         return Arrays.stream(((LongVector) totals.getColumn(1)).getValues(), 0, totals.rowCount())
                 .sum();
     }
 
     /** See {@link ProjectionReader#readTotals}. {@code intervalStarts} ascend from {@link #minimumTime}. The selection is not empty. */
     public RowBatch readTotals(
-            long[] intervalStarts, List<Integer> groupColumnIndexes, List<ProjectionShape.Measure> measures) {
-        return reader.readTotals(divideTimes(intervalStarts), groupColumnIndexes, measures);
+            long[] intervalStarts,
+            List<Integer> groupColumnIndexes,
+            List<ProjectionShape.Measure> measures,
+            Execution execution) {
+        ProjectionReader.Selection selection = divideTimes(intervalStarts);
+        return execution.callProjectionRead(() -> CancellationPoints.runCancellable(
+                () -> execution.addProjectionWork(ENTRIES_PER_CHECK),
+                () -> reader.readTotals(selection, groupColumnIndexes, measures)));
     }
 
     /**
@@ -80,15 +90,27 @@ public record ProjectionSelection(
             @Nullable Integer expectedRowCount,
             Execution execution,
             Predicate<RowBatch> consumer) {
-        if (isEmpty()) {
-            return;
+        if (!isEmpty()) {
+            var _ = execution.callProjectionRead(() -> {
+                streamRows(columnIndexes, order, expectedRowCount, execution, consumer);
+                return true;
+            });
         }
+    }
+
+    private void streamRows(
+            List<Integer> columnIndexes,
+            ProjectionReader.TimeOrder order,
+            @Nullable Integer expectedRowCount,
+            Execution execution,
+            Predicate<RowBatch> consumer) {
         boolean[] continues = {true};
         try (RowStream rows =
                 reader.readRows(divideTimes(new long[] {minimumTime}), columnIndexes, order, expectedRowCount)) {
             while (continues[0]) {
                 AllocationBudget.runStreamingStep(() -> {
                     RowBatch batch = rows.readBatch();
+                    execution.addProjectionWork(batch == null ? 0 : batch.rowCount());
                     continues[0] = batch != null
                             && (batch.rowCount() == 0
                                     || processRows(batch.rowCount(), execution, () -> consumer.test(batch)));
