@@ -13,6 +13,7 @@ import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.compaction.Compactor;
 import io.wharf.maintenance.compaction.OwnedTailSealer;
 import io.wharf.maintenance.compaction.RewriteFailures;
+import io.wharf.maintenance.compaction.WorkShare;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,7 @@ public final class MaintenanceService implements AutoCloseable {
     private static final Duration COMPACTION_INTERVAL = Duration.ofMillis(100);
     private static final Duration SEAL_INTERVAL = Duration.ofMillis(500);
     private static final Duration FAILURE_EXCHANGE_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration BACKLOG_EXCHANGE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CACHE_CLEANUP_INTERVAL = Duration.ofMinutes(5);
     private static final Duration VERSION_READ_INTERVAL = Duration.ofSeconds(1);
     private static final long MIN_COLLECTION_INTERVAL_SECONDS = 1;
@@ -49,10 +52,12 @@ public final class MaintenanceService implements AutoCloseable {
     private final NodeChooser nodeChooser;
     private final RewriteFailures failures;
     private final Compactor compactor;
+    private final SharedBacklogs backlogs;
+    private volatile Map<String, WorkShare> shares = Map.of();
     private final GarbageCollector garbageCollector;
     private final Supplier<Map<String, Long>> latestVersions;
     private final ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(
-            5, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
+            6, Thread.ofPlatform().name("maintenance-", 0).daemon().factory());
 
     private volatile boolean isTooSlow;
 
@@ -66,9 +71,10 @@ public final class MaintenanceService implements AutoCloseable {
         this.nodeChooser = NodeChooser.createForGroup(commitService.getNode().getGroupName());
         this.failures = new RewriteFailures(commitService.getEnvironment());
         this.compactor = new Compactor(commitService, failures);
+        this.backlogs = new SharedBacklogs(commitService.getEnvironment().store());
         this.garbageCollector = new GarbageCollector(commitService, retention);
         this.latestVersions = Suppliers.memoizeWithExpiration(
-                () -> commitService.readLatestVersions(listLiveDatabases()), VERSION_READ_INTERVAL);
+                () -> commitService.readLatestVersions(listCompactedDatabases(shares)), VERSION_READ_INTERVAL);
     }
 
     public static MaintenanceService start(CommitService commitService) {
@@ -81,6 +87,7 @@ public final class MaintenanceService implements AutoCloseable {
         service.repeatTask("compaction", service::scheduleCompaction, COMPACTION_INTERVAL);
         service.repeatTask("sealing", () -> OwnedTailSealer.sealLargestTails(commitService), SEAL_INTERVAL);
         service.repeatTask("failure exchange", service::exchangeFailures, FAILURE_EXCHANGE_INTERVAL);
+        service.repeatTask("backlog exchange", service::exchangeBacklogs, BACKLOG_EXCHANGE_INTERVAL);
         service.repeatTask(
                 "cache cleanup",
                 commitService.getEnvironment().tableStorage()::evictDeletedObjects,
@@ -120,7 +127,41 @@ public final class MaintenanceService implements AutoCloseable {
     }
 
     private void scheduleCompaction() {
-        compactor.scheduleWork(listLiveDatabases(), latestVersions.get());
+        Map<String, WorkShare> currentShares = shares;
+        compactor.scheduleWork(listCompactedDatabases(currentShares), latestVersions.get(), currentShares);
+    }
+
+    /** Returns the databases that this node maintains, and those with which it helps another node. */
+    private List<DatabaseRecord> listCompactedDatabases(Map<String, WorkShare> currentShares) {
+        Stream<DatabaseRecord> helped = currentShares.entrySet().stream()
+                .filter(share -> share.getValue().rank() > 0)
+                .flatMap(share -> Stream.ofNullable(
+                        commitService.getTopology().databases().get(share.getKey())));
+        return Stream.concat(listLiveDatabases().stream(), helped.filter(database -> !database.dropped()))
+                .distinct()
+                .toList();
+    }
+
+    private void exchangeBacklogs() {
+        NodeRecord node = commitService.getNode();
+        if (!node.getGroupName().equals(Topology.MAINTENANCE_GROUP)) {
+            return;
+        }
+        List<NodeRecord> usableNodes = getFailingNodes().excludeNodes(commitService.getTopology()).getUpNodes().stream()
+                .filter(other -> other.getGroupName().equals(Topology.MAINTENANCE_GROUP))
+                .toList();
+        shares = usableNodes.size() < 2
+                ? Map.of()
+                : backlogs.exchangeState(new SharedBacklogs.NodeState(
+                        node,
+                        usableNodes,
+                        listLiveDatabases().stream().map(DatabaseRecord::id).collect(Collectors.toSet()),
+                        databaseId -> !commitService.isOverHeapLimit(databaseId),
+                        compactor::isBusy));
+    }
+
+    private synchronized FailingNodes getFailingNodes() {
+        return failingNodes;
     }
 
     private void exchangeFailures() {

@@ -3,6 +3,7 @@ package io.wharf.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeAddress;
 import io.wharf.catalog.NodeChooser;
@@ -39,7 +40,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,18 +58,28 @@ class MaintenanceServiceTest {
     private static final TableDefinition TABLE =
             new TableDefinition(TABLE_ID, "public", "events", List.of(KEY), List.of(0), 2);
 
+    private static final TableDefinition INDEXED_TABLE = TABLE.withIndexes(List.of(IndexDefinition.createForColumns(
+            "by_id", IndexDefinition.Kind.PLAIN, List.of(KEY.id()), List.of(), false)));
+
     @TempDir
     Path directory;
 
     private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
     private final List<Long> refusalTimesNanos = new CopyOnWriteArrayList<>();
     private final AtomicInteger remainingRefusalCount = new AtomicInteger();
+    private final AtomicReference<CountDownLatch> mergeBlocker = new AtomicReference<>();
     private final ObjectStore store = new InMemoryObjectStore() {
         @Override
         public void putFile(String key, Path sourceFile) {
             if (key.endsWith("parquet") && remainingRefusalCount.getAndDecrement() > 0) {
                 refusalTimesNanos.add(System.nanoTime());
                 throw new StoreFullException(key);
+            }
+            CountDownLatch blocker = Thread.currentThread().getName().startsWith("index-") && key.endsWith("index")
+                    ? mergeBlocker.getAndSet(null)
+                    : null;
+            if (blocker != null) {
+                Uninterruptibles.awaitUninterruptibly(blocker);
             }
             super.putFile(key, sourceFile);
         }
@@ -108,8 +121,7 @@ class MaintenanceServiceTest {
 
     @Test
     void mergesTheRunsOfAnIndexAndPurgesOneWithManyDeletedRows() throws IOException {
-        Database database = startNodesAndCreateTable(TABLE.withIndexes(List.of(IndexDefinition.createForColumns(
-                "by_id", IndexDefinition.Kind.PLAIN, List.of(KEY.id()), List.of(), false))));
+        Database database = startNodesAndCreateTable(INDEXED_TABLE);
         int runRowCount = 50_000;
         for (int run = 0; run < 3; run++) {
             RowBatch rows = createKeys((long) run * runRowCount, runRowCount);
@@ -127,6 +139,26 @@ class MaintenanceServiceTest {
 
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> measureIndex(database).entryCount() == 3L * runRowCount + 120_000 - deletedCount);
+    }
+
+    /** The assigned node's upload hangs, so only a node that helps it can merge the runs. */
+    @Test
+    void givesTheMergesOfABusyNodeToAnotherOfItsGroup() throws IOException {
+        CommitService second = startNode(new NodeAddress("maintenance-1", "maintenance", "127.0.0.1", 0, 0));
+        Database database = startNodesAndCreateTable(INDEXED_TABLE);
+        await().until(() -> second.getTopology().getUpNodes().size() == 3);
+        CountDownLatch release = new CountDownLatch(1);
+        resources.push(release::countDown);
+        mergeBlocker.set(release);
+
+        for (int run = 0; run < 3; run++) {
+            RowBatch rows = createKeys(run * 50_000L, 50_000);
+            writeTable(database, (_, writer) -> writer.appendRows(rows));
+        }
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> measureIndex(database).runCount() == 1);
+        assertThat(mergeBlocker.get()).isNull();
+        assertThat(measureIndex(database).entryCount()).isEqualTo(150_000);
     }
 
     private static IndexSize measureIndex(Database database) {
@@ -210,14 +242,18 @@ class MaintenanceServiceTest {
     }
 
     private CommitService startNode(String groupName) throws IOException {
-        Path nodeDirectory = Files.createDirectory(directory.resolve(groupName));
+        return startNode(createAddress(groupName));
+    }
+
+    private CommitService startNode(NodeAddress address) throws IOException {
+        Path nodeDirectory = Files.createDirectory(directory.resolve(address.nodeId()));
         DuckDbInstance duckDb = addResource(DuckDbInstance.open(
                 new DuckDbSettings(1, 1L << 29, nodeDirectory.resolve("spill"), List.of(nodeDirectory), false)));
         TableStorage storage = addResource(
                 new TableStorage(store, duckDb, TableStorage.Options.createDefault(nodeDirectory, 1L << 30)));
-        RpcTransport transport = addResource(new RpcTransport(groupName, 1, "secret"));
-        CommitService service = addResource(CommitService.start(
-                createAddress(groupName), CommitEnvironment.createDefault(store, storage, transport)));
+        RpcTransport transport = addResource(new RpcTransport(address.nodeId(), 1, "secret"));
+        CommitService service =
+                addResource(CommitService.start(address, CommitEnvironment.createDefault(store, storage, transport)));
         addResource(MaintenanceService.start(service));
         return service;
     }

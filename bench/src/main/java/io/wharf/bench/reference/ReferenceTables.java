@@ -30,7 +30,8 @@ public final class ReferenceTables {
                     + " WITH (groups = 'status; carrier_id', " + MEASURES + ")",
             "CREATE INDEX IF NOT EXISTS by_time ON shipments USING projection (created_at)"
                     + " INCLUDE (customer_id, status, carrier_id, destination_id, charge, weight_grams)"
-                    + " WITH (groups = 'status; carrier_id; carrier_id, status; destination_id; customer_id', " + MEASURES + ")");
+                    + " WITH (groups = 'status; carrier_id; carrier_id, status; destination_id; customer_id', "
+                    + MEASURES + ")");
 
     private static final List<String> B_TREES =
             List.of(ShipmentTables.CUSTOMER_INDEX, "CREATE INDEX IF NOT EXISTS by_time ON shipments (created_at)");

@@ -5,9 +5,9 @@ import io.wharf.catalog.TaskAttempts;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.common.WharfException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,7 @@ public final class Compactor implements AutoCloseable {
     /** The merges of small runs need a permit beside a build and the merges of large ones. */
     private final RewritePool projectionPool;
 
-    private final Map<String, DatabaseCompactor> compactors = new HashMap<>();
+    private final Map<String, DatabaseCompactor> compactors = new ConcurrentHashMap<>();
 
     private final RewriteFailures failures;
     private final TaskAttempts attempts;
@@ -49,8 +49,15 @@ public final class Compactor implements AutoCloseable {
         projectionPool = new RewritePool("projection-", Math.max(6, maxCount));
     }
 
-    /** Starts the tasks that are due in {@code databases}, given their {@code latestVersions} by name. */
-    public void scheduleWork(List<DatabaseRecord> databases, Map<String, Long> latestVersions) {
+    /** Returns whether this node has a task that other nodes could share in the database {@code databaseId}. Thread-safe. */
+    public boolean isBusy(String databaseId) {
+        DatabaseCompactor compactor = compactors.get(databaseId);
+        return compactor != null && compactor.isBusy();
+    }
+
+    /** Starts the tasks that are due in {@code databases}, given their {@code latestVersions} by name. {@code shares} has, by id, those that several nodes divide. */
+    public void scheduleWork(
+            List<DatabaseRecord> databases, Map<String, Long> latestVersions, Map<String, WorkShare> shares) {
         compactors.keySet().retainAll(databases.stream().map(DatabaseRecord::id).collect(Collectors.toSet()));
         for (DatabaseRecord database : databases) {
             Long latestVersion = latestVersions.get(database.name());
@@ -71,7 +78,7 @@ public final class Compactor implements AutoCloseable {
                                         projectionPool,
                                         failures,
                                         attempts))
-                        .scheduleWork(latestVersion);
+                        .scheduleWork(latestVersion, shares.getOrDefault(database.id(), WorkShare.ALL));
             } catch (WharfException exception) {
                 LOG.debug("cannot inspect database {}: {}", database.name(), exception.getMessage());
             }

@@ -17,6 +17,8 @@ import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
@@ -30,9 +32,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -60,6 +64,10 @@ final class DatabaseCompactor {
         REFRESH,
         PROJECTION_BUILD,
         PROJECTION_MERGE;
+
+        boolean isShared() {
+            return this == COMPACTION_SLOT || this == INDEX || this == INDEX_MERGE || this == PROJECTION_MERGE;
+        }
 
         String describeTask() {
             return switch (this) {
@@ -92,6 +100,9 @@ final class DatabaseCompactor {
     private static final Logger LOG = LoggerFactory.getLogger(DatabaseCompactor.class);
     private static final Duration IDLE_TAIL_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_FLUSH_DELAY = Duration.ofSeconds(4);
+    /** After a longer task, the node stays busy for this time, which covers the wait for the next inspection. */
+    private static final Duration MIN_BUSY_TASK_DURATION = Duration.ofMillis(300);
+
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /** The inspections of a table with partial rows visit all its files, so they take only one part in this many of the time. */
@@ -110,6 +121,9 @@ final class DatabaseCompactor {
 
     /** Id sets and deletion masks stay in the heap up to this share of the owner's limit on unflushed rows. */
     private static final int FOLD_BUDGET_DIVISOR = 16;
+
+    /** Nodes that share compactions take ranges of this many row ids in turn. */
+    private static final long SHARED_ROW_ID_COUNT = 1 << 24;
 
     private static class TaskDelays {
         final Map<TaskKey, Long> blockedUntilNanos = new ConcurrentHashMap<>();
@@ -195,6 +209,9 @@ final class DatabaseCompactor {
     private int inspectedFormatVersion;
 
     private boolean workPending;
+    private WorkShare share = WorkShare.ALL;
+    private final AtomicInteger sharedTaskCount = new AtomicInteger();
+    private volatile long busyUntilNanos = Long.MIN_VALUE;
 
     DatabaseCompactor(
             Database database,
@@ -221,8 +238,18 @@ final class DatabaseCompactor {
         this.maxTailBytes = environment.options().maxTailBytes();
     }
 
-    /** Starts the tasks that are due. It does not touch the database if that is idle at {@code latestVersion}. */
-    void scheduleWork(long latestVersion) {
+    /** Returns whether a task of a kind that several nodes can share is running, or has just ended. Thread-safe. */
+    boolean isBusy() {
+        return sharedTaskCount.get() > 0 || ticker.read() < busyUntilNanos;
+    }
+
+    /** Starts the tasks of {@code newShare} that are due. It does not touch the database if that is idle at {@code latestVersion}. */
+    void scheduleWork(long latestVersion, WorkShare newShare) {
+        if (!newShare.equals(share)) {
+            share = newShare;
+            workPending = true;
+            tables.values().forEach(progress -> progress.settled = null);
+        }
         int formatVersion = clusterFormat.getVersion();
         if (!workPending && latestVersion <= inspectedVersion && formatVersion == inspectedFormatVersion) {
             return;
@@ -246,8 +273,14 @@ final class DatabaseCompactor {
             workPending = state.getVersion() > inspectedVersion;
             inspectedVersion = state.getVersion();
             inspectedFormatVersion = formatVersion;
-            tables.forEach((tableId, progress) -> inspectTable(state, tableId, progress));
-            if (isBlocked(FOLD_KEY, foldProgress) || chooseFold(state).isPresent()) {
+            tables.forEach((tableId, progress) -> {
+                if (share.isAssignedNode()) {
+                    inspectTable(state, tableId, progress);
+                }
+                inspectSharedWork(state, tableId, progress);
+            });
+            if (share.isAssignedNode()
+                    && (isBlocked(FOLD_KEY, foldProgress) || chooseFold(state).isPresent())) {
                 startTask(List.of(FOLD_KEY), foldProgress, () -> {
                     foldSets();
                     return false;
@@ -294,19 +327,18 @@ final class DatabaseCompactor {
         workPending |= freeChunks.size() < tail.size();
         inspectOpenChunks(tableId, progress, freeChunks, waitingBytes);
         flushSealedChunks(tableId, progress, freeChunks, waitingBytes);
-        progress.blockedUntilNanos.keySet().removeIf(key -> !isBlocked(key, progress));
-        workPending |= progress.indexes.inspectIndexes(state, new TableTasks(table.getDefinition(), progress));
         workPending |= progress.projections.inspectProjections(
                 state,
                 new TableTasks(table.getDefinition(), progress),
                 pendingBytes -> isUnderPressure(waitingBytes, pendingBytes));
         if (!table.hasPartialRows()) {
-            inspectFiles(table, progress);
-        } else if (ticker.read() < progress.nextPartialInspectionNanos) {
+            return;
+        }
+        if (ticker.read() < progress.nextPartialInspectionNanos) {
             workPending = true;
         } else {
             long startNanos = ticker.read();
-            inspectFiles(table, progress);
+            inspectFiles(table, progress, WorkShare.ALL);
             if (isBlocked(MATERIALIZE_KEY, progress)
                     || !policy.chooseMaterialization(table).isEmpty()) {
                 startTask(
@@ -318,7 +350,32 @@ final class DatabaseCompactor {
         }
     }
 
-    private void inspectFiles(TableSnapshot table, TableProgress progress) {
+    private void inspectSharedWork(DatabaseState state, long tableId, TableProgress progress) {
+        TableSnapshot table = state.getTable(tableId);
+        progress.blockedUntilNanos.keySet().removeIf(key -> !isBlocked(key, progress));
+        TableTasks tasks = new TableTasks(table.getDefinition(), progress);
+        LongPredicate ownsLayout = share.nodeCount() == 1 ? _ -> true : selectOwnLayouts(state, tableId)::contains;
+        workPending |= progress.indexes.inspectIndexes(state, tasks, share, ownsLayout);
+        workPending |= progress.projections.inspectMerges(state, tasks, ownsLayout);
+        if (!table.hasPartialRows()) {
+            inspectFiles(table, progress, share);
+        }
+    }
+
+    /** Gives the indexes and projections to the nodes in turn, and last to the assigned one, which also flushes. */
+    private Set<Long> selectOwnLayouts(DatabaseState state, long tableId) {
+        List<Long> layoutIds = Stream.concat(
+                        ProjectionMaintenance.listProjections(state, tableId).stream()
+                                .map(ProjectionMaintenance::getLayoutId),
+                        new IndexMaintenance(state, tableId).listLayoutIds().reversed().stream())
+                .toList();
+        return IntStream.range(0, layoutIds.size())
+                .filter(number -> share.hasUnit(number + 1L))
+                .mapToObj(layoutIds::get)
+                .collect(Collectors.toSet());
+    }
+
+    private void inspectFiles(TableSnapshot table, TableProgress progress, WorkShare fileShare) {
         long tableId = table.getDefinition().id();
         // The files of a table with partial rows depend on each other, and on full storage each attempt wastes its
         // uploads.
@@ -335,7 +392,8 @@ final class DatabaseCompactor {
                 : policy.chooseCompaction(
                         table,
                         progress.settled,
-                        file -> runningCount > 0 && isBlocked(createCompactionKey(file), progress));
+                        file -> !fileShare.hasUnit(file.data().getFirstRowId() / SHARED_ROW_ID_COUNT)
+                                || (runningCount > 0 && isBlocked(createCompactionKey(file), progress)));
         if (runningCount == 0 && inputs.isEmpty()) {
             progress.settled = table;
         } else {
@@ -442,6 +500,8 @@ final class DatabaseCompactor {
         }
         keys.forEach(key -> progress.blockedUntilNanos.put(key, Long.MAX_VALUE));
         boolean backsOff = !getPool(kind).equals(flushPool);
+        int sharedCount = kind.isShared() ? 1 : 0;
+        sharedTaskCount.addAndGet(sharedCount);
         getPool(kind).startTask(() -> {
             long startNanos = ticker.read();
             long delayNanos = RETRY_DELAY.toNanos();
@@ -466,6 +526,10 @@ final class DatabaseCompactor {
                         database.getName(),
                         exception.toString());
             } finally {
+                if (kind.isShared() && ticker.read() - startNanos > MIN_BUSY_TASK_DURATION.toNanos()) {
+                    busyUntilNanos = ticker.read() + MIN_BUSY_TASK_DURATION.toNanos();
+                }
+                sharedTaskCount.addAndGet(-sharedCount);
                 long untilNanos = ticker.read() + delayNanos;
                 keys.forEach(key -> progress.blockedUntilNanos.put(key, untilNanos));
             }

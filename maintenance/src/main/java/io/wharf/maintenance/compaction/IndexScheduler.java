@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -49,20 +51,35 @@ final class IndexScheduler {
         this.ticker = ticker;
     }
 
-    /** Starts the tasks that are due, and returns whether one may become due without a commit. */
-    boolean inspectIndexes(DatabaseState state, ProjectionScheduler.Tasks tasks) {
+    /**
+     * Starts the tasks that are due, and returns whether one may become due without a commit.
+     *
+     * @param ownsLayout whether this node builds the index and starts its merges. Each started merge has its own node in {@code share}
+     */
+    boolean inspectIndexes(
+            DatabaseState state, ProjectionScheduler.Tasks tasks, WorkShare share, LongPredicate ownsLayout) {
         IndexMaintenance indexes = new IndexMaintenance(state, tableId);
         List<Long> layoutIds = indexes.listLayoutIds();
         progressByLayoutId.keySet().retainAll(layoutIds);
         boolean isPending = false;
         for (long layoutId : layoutIds) {
-            inspectBuild(indexes, layoutId, tasks);
+            boolean isOwner = ownsLayout.test(layoutId);
+            if (isOwner) {
+                inspectBuild(indexes, layoutId, tasks);
+            }
             Optional<IndexMerges> merges = indexes.findMerges(layoutId);
             if (merges.isPresent()) {
                 IndexProgress progress = progressByLayoutId.computeIfAbsent(layoutId, _ -> new IndexProgress());
-                isPending |= merges.get().countEntries() >= MIN_SAMPLED_ENTRY_COUNT
+                isPending |= isOwner
+                        && merges.get().countEntries() >= MIN_SAMPLED_ENTRY_COUNT
                         && inspectDeadEntries(state, layoutId, progress, tasks);
-                isPending |= inspectMerges(merges.get(), layoutId, progress, tasks);
+                isPending |= inspectMerges(
+                        merges.get(),
+                        layoutId,
+                        progress,
+                        tasks,
+                        merge ->
+                                merge.isStarted() ? share.hasUnit(merge.runIds().getLast()) : isOwner);
             }
         }
         return isPending;
@@ -78,12 +95,16 @@ final class IndexScheduler {
     }
 
     private boolean inspectMerges(
-            IndexMerges merges, long layoutId, IndexProgress progress, ProjectionScheduler.Tasks tasks) {
+            IndexMerges merges,
+            long layoutId,
+            IndexProgress progress,
+            ProjectionScheduler.Tasks tasks,
+            Predicate<IndexMerges.Merge> ownsMerge) {
         List<IndexMerges.Merge> running = progress.runningMerges;
         running.removeIf(merge -> !tasks.isBlocked(createMergeKey(merge.runIds().getLast())));
         for (IndexMerges.Merge merge : merges.chooseMerges(running, progress.staleRunIds)) {
-            if (running.size() >= pool.getWriterCount()) {
-                break;
+            if (running.size() >= pool.getWriterCount() || !ownsMerge.test(merge)) {
+                continue;
             }
             running.add(merge);
             TaskKey key = createMergeKey(merge.runIds().getLast());

@@ -69,7 +69,7 @@ final class ProjectionScheduler {
     }
 
     /**
-     * Starts the tasks that are due, and returns whether one may become due without a commit.
+     * Starts the refreshes and builds that are due, and returns whether one may become due without a commit.
      *
      * @param causesPressure whether this many pending bytes are a major share of a tail that is near its limit
      */
@@ -87,7 +87,6 @@ final class ProjectionScheduler {
                 || (isLarge && ticker.read() - pendingChangeNanos > IDLE_TIMEOUT.toNanos());
         Predicate<ProjectionMaintenance> needsRefresh =
                 projection -> projection.isRefreshDue() || (refreshesAll && projection.getPendingBytes() > 0);
-        boolean hasBusyRuns = false;
         for (ProjectionMaintenance projection : projections) {
             if (needsRefresh.test(projection)) {
                 startRefresh(projection.getLayoutId(), needsRefresh, tasks);
@@ -95,11 +94,6 @@ final class ProjectionScheduler {
             if (projection.needsBuild() && isBuildDue(projection)) {
                 startBuild(projection.getLayoutId(), tasks);
             }
-            Set<Long> busyRunIds = projection.listRunIds().stream()
-                    .filter(runId -> tasks.isBlocked(createMergeKey(runId)))
-                    .collect(Collectors.toSet());
-            hasBusyRuns |= !busyRunIds.isEmpty();
-            projection.chooseMerge(busyRunIds).ifPresent(merge -> startMerge(projection.getLayoutId(), merge, tasks));
         }
         buildProgressByLayoutId
                 .keySet()
@@ -107,7 +101,7 @@ final class ProjectionScheduler {
                         .filter(ProjectionMaintenance::needsBuild)
                         .map(ProjectionMaintenance::getLayoutId)
                         .toList());
-        return isLarge || hasBusyRuns || !buildProgressByLayoutId.isEmpty();
+        return isLarge || !buildProgressByLayoutId.isEmpty();
     }
 
     /** The session that created the projection builds it too, so maintenance joins only a long build, and takes over one that stalls. */
@@ -120,6 +114,23 @@ final class ProjectionScheduler {
                 (old, _) -> old.readRowCount == current.readRowCount ? old : current);
         return !projection.hasFewRemainingSteps()
                 || ticker.read() - progress.sinceNanos > (build == null ? START_TIMEOUT : STALL_TIMEOUT).toNanos();
+    }
+
+    /** Starts the merges that are due in the projections that {@code ownsLayout} accepts, and returns whether any is running. */
+    boolean inspectMerges(DatabaseState state, Tasks tasks, LongPredicate ownsLayout) {
+        boolean hasBusyRuns = false;
+        for (ProjectionMaintenance projection : ProjectionMaintenance.listProjections(state, tableId)) {
+            if (ownsLayout.test(projection.getLayoutId())) {
+                Set<Long> busyRunIds = projection.listRunIds().stream()
+                        .filter(runId -> tasks.isBlocked(createMergeKey(runId)))
+                        .collect(Collectors.toSet());
+                hasBusyRuns |= !busyRunIds.isEmpty();
+                projection
+                        .chooseMerge(busyRunIds)
+                        .ifPresent(merge -> startMerge(projection.getLayoutId(), merge, tasks));
+            }
+        }
+        return hasBusyRuns;
     }
 
     private void startRefresh(long layoutId, Predicate<ProjectionMaintenance> needsRefresh, Tasks tasks) {

@@ -22,8 +22,9 @@ public final class IndexMerges {
      * Names a merge in later states too.
      *
      * @param entryCount about how many entries its output will have
+     * @param isStarted whether a step has committed. The last of {@code runIds} is then the output
      */
-    public record Merge(List<Long> runIds, long entryCount) {}
+    public record Merge(List<Long> runIds, long entryCount, boolean isStarted) {}
 
     /** The next commit of a merge. {@code writer} uploads its parts, on up to the given number of threads. */
     public record Step(int maxThreadCount, IntFunction<TransactionChanges> writer) {}
@@ -31,6 +32,8 @@ public final class IndexMerges {
     /** A run with this share of entries of deleted rows is rewritten. That costs at most four entries for each one that it drops. */
     private static final double MAX_DEAD_FRACTION = 0.25;
 
+    private static final double NEGLIGIBLE_DEAD_FRACTION = 0.02;
+    private static final int LARGE_MERGE_FILE_COUNT = 4;
     private static final int MAX_THREAD_COUNT = 64;
     private static final int SAMPLED_PART_COUNT = 8;
     private static final int ENTRIES_PER_SAMPLE = 128;
@@ -52,7 +55,7 @@ public final class IndexMerges {
     /** Returns the merges that can start beside {@code runningMerges}, the most urgent first. They include those of {@link #sampleStaleRuns}. */
     public List<Merge> chooseMerges(List<Merge> runningMerges, Set<Long> staleRunIds) {
         return MergePolicy.chooseMerges(index, tree.getRowCount(), runningMerges, staleRunIds, expectsRuns).stream()
-                .map(merge -> new Merge(merge.listRunIds(), merge.countAllEntries()))
+                .map(merge -> new Merge(merge.listRunIds(), merge.countAllEntries(), merge.output() != null))
                 .toList();
     }
 
@@ -78,9 +81,18 @@ public final class IndexMerges {
         return new Step(
                 merge.divideKeys(MAX_THREAD_COUNT).size(),
                 threadCount -> Changes.startMaintenance(state, tableId)
-                        .addIndexEdits(
-                                merge.writeStep(writer, tree, threadCount).setTableId(tableId))
+                        .addIndexEdits(merge.writeStep(writer, isWorthPurging(merge) ? tree : null, threadCount)
+                                .setTableId(tableId))
                         .build());
+    }
+
+    /** The test of each entry's row takes nearly half of a merge's time, so a large merge omits it while the index has few deleted rows. */
+    private boolean isWorthPurging(RunMerge merge) {
+        return merge.inputs().size() == 1
+                || merge.countAllEntries()
+                        < (long) LARGE_MERGE_FILE_COUNT
+                                * state.getStorage().getOptions().fileRowCount()
+                || estimateDeadEntryCount() >= NEGLIGIBLE_DEAD_FRACTION * index.countEntries();
     }
 
     public long countEntries() {

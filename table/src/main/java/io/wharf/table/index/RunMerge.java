@@ -33,8 +33,8 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
 
     private record WrittenRange(List<IndexPart> parts, boolean hasMoreEntries) {}
 
-    /** Uploads the parts of the step, on up to {@code threadCount} threads. {@code tree} has the segments of the version of the runs. */
-    IndexEdit.Builder writeStep(RunWriter writer, SegmentTree tree, int threadCount) {
+    /** Uploads the parts of the step, on up to {@code threadCount} threads. {@code tree} has the segments of the version of the runs; without it, the entries of deleted rows stay. */
+    IndexEdit.Builder writeStep(RunWriter writer, @Nullable SegmentTree tree, int threadCount) {
         List<KeySpan> ranges = divideKeys(threadCount);
         List<CompletableFuture<WrittenRange>> closedRanges = ranges.subList(0, ranges.size() - 1).stream()
                 .map(range -> CompletableFuture.supplyAsync(
@@ -103,15 +103,17 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
         return ranges;
     }
 
-    private WrittenRange writeRange(RunWriter writer, SegmentTree tree, KeySpan range, int maxPartCount) {
+    private WrittenRange writeRange(RunWriter writer, @Nullable SegmentTree tree, KeySpan range, int maxPartCount) {
         TableStorage storage = writer.scope().storage();
         IndexPart lastPart = getLastWrittenPart();
         byte[] lastKey = lastPart.getLastKey().toByteArray();
         long lastRowId = lastPart.getLastRowId() + lastPart.getRowIdOffset();
-        EntryCursor merged = RunCursor.mergeCursors(storage, RunCursor.openForPass(storage, inputs, range), false);
-        EntryCursor entries = PrefetchingCursor.prefetchLiveness(merged, tree)
-                .filterEntries(entry -> (entry.getRowId() > lastRowId || entry.compareKey(lastKey) > 0)
-                        && tree.findLiveAddress(entry.getRowId()) != TableSnapshot.ABSENT);
+        EntryCursor entries = RunCursor.mergeCursors(storage, RunCursor.openForPass(storage, inputs, range), false)
+                .filterEntries(entry -> entry.getRowId() > lastRowId || entry.compareKey(lastKey) > 0);
+        if (tree != null) {
+            entries = PrefetchingCursor.prefetchLiveness(entries, tree)
+                    .filterEntries(entry -> tree.findLiveAddress(entry.getRowId()) != TableSnapshot.ABSENT);
+        }
         IndexRunRecord.Builder run = IndexRunRecord.newBuilder();
         boolean hasMoreEntries = writer.writeParts(entries, countAllEntries(), maxPartCount, run);
         return new WrittenRange(run.getPartsList(), hasMoreEntries);
