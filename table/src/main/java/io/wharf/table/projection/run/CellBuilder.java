@@ -156,6 +156,18 @@ final class CellBuilder {
         return position;
     }
 
+    /** Returns the heap of the totals of the open buckets. */
+    long measureHeapBytes() {
+        long sizeBytes = 0;
+        for (OpenBucket bucket : stack) {
+            for (int grouping = 0; grouping < mappings.size(); grouping++) {
+                Totals totals = bucket.groupings[grouping].totals;
+                sizeBytes += totals == null || bucket.isShared[grouping] ? 0 : totals.getSizeBytes();
+            }
+        }
+        return sizeBytes;
+    }
+
     /** Removes and returns the finished cells that {@code predicate} selects, and writes their totals. */
     List<Cell> takeCells(Predicate<Cell> predicate) {
         List<Cell> selectedCells = cells.stream().filter(predicate).toList();

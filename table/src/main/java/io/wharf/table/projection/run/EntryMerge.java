@@ -85,6 +85,16 @@ final class EntryMerge implements EntrySource {
         return consumedCount;
     }
 
+    /** Estimates the heap of the loaded leaves and the decoded blocks. */
+    long estimateHeapBytes() {
+        long sizeBytes = 0;
+        for (Input input : inputs) {
+            sizeBytes += input.cursor.estimateHeapBytes()
+                    + (input.block == null ? 0 : Entries.getSizeBytes(input.block.entries()));
+        }
+        return sizeBytes;
+    }
+
     long getLastConsumedTime() {
         return lastConsumedTime;
     }

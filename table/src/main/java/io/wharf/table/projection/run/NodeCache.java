@@ -25,8 +25,8 @@ final class NodeCache {
     }
 
     private static NodeCache createShared() {
-        NodeCache cache = new NodeCache(MemoryUse.COLUMN_CACHE.getLimitBytes() / 4);
-        MemoryPool.HEAP.registerCache(MemoryUse.COLUMN_CACHE, cache.nodes);
+        NodeCache cache = new NodeCache(MemoryUse.PROJECTION_NODES.getLimitBytes());
+        MemoryPool.HEAP.registerCache(MemoryUse.PROJECTION_NODES, cache.nodes);
         return cache;
     }
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the pages that a query needs from all runs, and reads them in one round trip. One thread uses it. */
 final class PageLoader {
-    private static final long STEPS_PER_PAGE = 64;
+    /** Makes a query yield its carrier thread about once a millisecond. */
+    private static final int BYTES_PER_STEP = 16;
 
     /** A page that is loaded after the next {@link #loadPages}, or earlier. */
     final class Request {
@@ -39,6 +40,7 @@ final class PageLoader {
 
         ColumnPage getColumns(List<SqlType> types) {
             if (columns == null) {
+                CancellationPoints.reportSteps(address.length() / BYTES_PER_STEP);
                 columns = new ColumnPage(ColumnPage.wrapContent(Objects.requireNonNull(content)), types);
             }
             return columns;
@@ -129,7 +131,7 @@ final class PageLoader {
 
     void loadPages() {
         Cancellation.checkWait();
-        CancellationPoints.reportSteps(STEPS_PER_PAGE * requests.size());
+
         List<Request> missing = new ArrayList<>();
         List<PageAddress> addresses = new ArrayList<>();
         for (Request request : requests.values()) {

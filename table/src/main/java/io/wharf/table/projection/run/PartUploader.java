@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 /** Merges runs into new objects. {@code uploadListener} receives the key of each. Thread-safe. */
 record PartUploader(UploadScope scope, RunLayout layout, RunOptions options, Consumer<String> uploadListener) {
     private static final long MAX_PART_BYTES = 256 << 20;
+    private static final int BATCHES_PER_MEASUREMENT = 16;
 
     /** A part ends at the rows of this many data files, which keeps its ordinals small. */
     private static final long MAX_FILES_PER_PART = 32;
@@ -54,12 +55,17 @@ record PartUploader(UploadScope scope, RunLayout layout, RunOptions options, Con
         ObjectReference object = uploadPages(pages -> {
             PartWriter writer = new PartWriter(layout, options, pages);
             SignedRows batch = firstBatch;
-            while (batch != null) {
-                writer.addEntries(batch);
-                boolean isFull = pages.getSizeBytes() >= MAX_PART_BYTES || writer.getEntryCount() >= maxEntryCount;
-                batch = isFull ? null : merge.readEntries();
+            try (Reservation memory = Reservation.openForWriter()) {
+                for (int batchCount = 0; batch != null; batchCount++) {
+                    if (batchCount % BATCHES_PER_MEASUREMENT == 0) {
+                        memory.resizeUnconditionally(merge.estimateHeapBytes() + writer.measureHeapBytes());
+                    }
+                    writer.addEntries(batch);
+                    boolean isFull = pages.getSizeBytes() >= MAX_PART_BYTES || writer.getEntryCount() >= maxEntryCount;
+                    batch = isFull ? null : merge.readEntries();
+                }
+                descriptor.mergeFrom(writer.finishPart());
             }
-            descriptor.mergeFrom(writer.finishPart());
         });
         return descriptor.setObject(object).build();
     }

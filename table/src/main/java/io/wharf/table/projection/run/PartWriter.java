@@ -64,6 +64,10 @@ final class PartWriter {
         return descriptor.getEntryCount();
     }
 
+    long measureHeapBytes() {
+        return cells.measureHeapBytes() + (buffered == null ? 0 : Entries.getSizeBytes(buffered.entries()));
+    }
+
     void addEntries(SignedRows entries) {
         descriptor.setEntryCount(Math.addExact(getEntryCount(), Entries.countEntries(entries)));
         updateTimeBounds(layout.getTimes(entries.rows()));

@@ -34,8 +34,21 @@ final class Reservation implements AutoCloseable {
         }
     }
 
+    /** For memory whose bound is small, and whose refusal would stop maintenance. */
+    void resizeUnconditionally(long sizeBytes) {
+        long roundedBytes = roundSize(sizeBytes);
+        if (roundedBytes != reservedBytes) {
+            account.addBytes(roundedBytes - reservedBytes);
+            reservedBytes = roundedBytes;
+        }
+    }
+
+    private static long roundSize(long sizeBytes) {
+        return sizeBytes - sizeBytes % UNIT_BYTES;
+    }
+
     boolean tryResizeTo(long sizeBytes) {
-        long roundedBytes = sizeBytes - sizeBytes % UNIT_BYTES;
+        long roundedBytes = roundSize(sizeBytes);
         if (roundedBytes != reservedBytes && !account.tryAcquireBytes(roundedBytes - reservedBytes)) {
             return false;
         }

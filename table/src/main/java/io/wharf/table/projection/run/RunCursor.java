@@ -79,6 +79,10 @@ final class RunCursor {
         return items.isEmpty() && !roots.hasNext();
     }
 
+    long estimateHeapBytes() {
+        return 2L * window * RunOptions.DEFAULT.leafBytes();
+    }
+
     boolean hasLoadedBlock() {
         return !items.isEmpty() && items.getFirst().isLoadedLeaf();
     }
