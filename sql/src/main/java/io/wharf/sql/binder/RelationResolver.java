@@ -456,6 +456,12 @@ final class RelationResolver {
             } else if (!context.isInFunction() || context.findBodyNames() != null) {
                 dependencies.recordScan(name, relation, columns.outputs());
             }
+        } else if (expandedView != null) {
+            List<Field> fields = listCurrentFields(relation, columns);
+            return fields.subList(
+                    0, AddedSystemColumns.countVisibleColumns(relation.name(), fields.size(), expandedView.querySql()));
+        } else if (context.getZonedLiterals().isRecording()) {
+            AddedSystemColumns.formatComment(relation).ifPresent(context.getZonedLiterals()::recordComment);
         }
         return findDependency(name)
                 .map(dependency ->

@@ -10,6 +10,8 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Adds the UTC offset to the timestamptz literals of a view, default or check constraint, so that its stored text means
@@ -19,6 +21,7 @@ final class ZonedLiterals {
     private final ZoneId timeZone;
     private final Map<Integer, String> textsByOffset = new HashMap<>();
     private final Map<Integer, String> namesByOffset = new HashMap<>();
+    private final Set<String> comments = new TreeSet<>();
     private boolean isRecording;
     private boolean hasZoneDependentCast;
 
@@ -30,6 +33,7 @@ final class ZonedLiterals {
     void startRecording() {
         textsByOffset.clear();
         namesByOffset.clear();
+        comments.clear();
         isRecording = true;
         hasZoneDependentCast = false;
     }
@@ -60,6 +64,11 @@ final class ZonedLiterals {
         textsByOffset.put(offset, value);
     }
 
+    /** Records that the stored text starts with {@code comment}. */
+    void recordComment(String comment) {
+        comments.add(comment);
+    }
+
     void recordFoldedCast(SqlType source, SqlType target) {
         hasZoneDependentCast |= hasTimeZone(source) != hasTimeZone(target);
     }
@@ -76,11 +85,12 @@ final class ZonedLiterals {
     /** Returns the text to store for the definition {@code sql}, which starts at {@code sqlOffset} of the parsed source. */
     String finishRecording(String sql, int sqlOffset) {
         isRecording = false;
-        return textsByOffset.isEmpty() && namesByOffset.isEmpty()
+        String text = textsByOffset.isEmpty() && namesByOffset.isEmpty()
                 ? sql
                 : LiteralReplacement.replaceLiterals(
                         sql,
                         offset -> textsByOffset.get(sqlOffset + offset),
                         offset -> namesByOffset.get(sqlOffset + offset));
+        return String.join("", comments) + text;
     }
 }

@@ -89,6 +89,26 @@ class StoredDefinitionTest {
                 .isEqualTo(bindStoredQuery("SELECT * FROM generate_series(1, 2)"));
     }
 
+    /** The previous release has {@code columnCount} columns in {@code relation}, and not {@code addedName}. */
+    @ParameterizedTest
+    @CsvSource({
+        "pg_stat_activity, 11, node_id",
+        "wharf_index_storage, 7, built_fraction",
+        "wharf_index_advice, 5, definition"
+    })
+    void hidesSystemColumnsThatWereAddedLater(String relation, int columnCount, String addedName) {
+        TestCatalog stored = new TestCatalog("");
+        stored.storeView("star", "SELECT *, 7 AS seven FROM " + relation);
+        stored.storeView("joined", "SELECT %s FROM (SELECT 1 AS %1$s) AS other, %s".formatted(addedName, relation));
+        assertThat(((Command.Query) stored.bindStatement("TABLE star").command()).columns())
+                .extracting(column -> column.name())
+                .hasSize(columnCount + 1)
+                .endsWith("seven");
+        assertThat(((Command.Query) stored.bindStatement("TABLE joined").command()).columns())
+                .extracting(column -> column.name())
+                .containsExactly(addedName);
+    }
+
     private static Command bindStoredLiteral(String type, String text) {
         return bindStoredQuery("SELECT '%s'::%s".formatted(text, type));
     }
