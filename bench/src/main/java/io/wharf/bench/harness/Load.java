@@ -113,7 +113,12 @@ public final class Load {
             check.checkResponse();
         } catch (SQLException exception) {
             recorder.recordFailure(
-                    request.getShape(), sendTime, exception.getSQLState() + " " + exception.getMessage());
+                    request.getShape(),
+                    sendTime,
+                    aborted
+                            ? "the client closed the connection, because the backlog had not drained %d s after the end of the load"
+                                    .formatted(DRAIN_TIMEOUT.toSeconds())
+                            : exception.getSQLState() + " " + exception.getMessage());
         }
     }
 }

@@ -3,6 +3,7 @@ package io.wharf.bench.harness;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -13,10 +14,12 @@ public final class Timeline {
     /** The phase of times that are not reported, such as the warm-up. */
     public static final String UNMEASURED = "";
 
+    private record PhaseFigures(double cores, String startUnixSeconds, String endUnixSeconds) {}
+
     private final ConcurrentSkipListMap<Long, String> phases =
             new ConcurrentSkipListMap<>(Map.of(Long.MIN_VALUE, UNMEASURED));
 
-    private final Map<String, Double> clientCores = new LinkedHashMap<>();
+    private final Map<String, PhaseFigures> figuresByPhase = new LinkedHashMap<>();
     private long phaseStartCpuNanos;
 
     public synchronized void startPhase(String phase) {
@@ -26,7 +29,12 @@ public final class Timeline {
         long cpuNanos =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
         if (!previous.getValue().equals(UNMEASURED)) {
-            clientCores.put(previous.getValue(), (double) (cpuNanos - phaseStartCpuNanos) / (now - previous.getKey()));
+            figuresByPhase.put(
+                    previous.getValue(),
+                    new PhaseFigures(
+                            (double) (cpuNanos - phaseStartCpuNanos) / (now - previous.getKey()),
+                            formatUnixSeconds(previous.getKey()),
+                            formatUnixSeconds(now)));
         }
         phaseStartCpuNanos = cpuNanos;
     }
@@ -37,9 +45,14 @@ public final class Timeline {
         Clock.sleep(duration);
     }
 
-    /** Reports how many cores this process used in each phase, which shows whether the client was the bottleneck. */
+    /** Reports when each phase ran, and how many cores this process used in it, which shows whether the client was the bottleneck. */
     synchronized void addToReport(Report report) {
-        clientCores.forEach((phase, cores) -> report.addRow("client", phase, Map.of("cores", cores)));
+        figuresByPhase.forEach((phase, figures) -> report.addRow("client", phase, figures));
+    }
+
+    /** Returns a text, which the report prints without separators. */
+    private static String formatUnixSeconds(long time) {
+        return Long.toString(Instant.now().minusNanos(Clock.getNanos() - time).getEpochSecond());
     }
 
     String getPhase(long time) {

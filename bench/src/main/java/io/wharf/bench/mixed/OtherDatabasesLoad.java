@@ -28,7 +28,8 @@ import java.util.stream.IntStream;
 
 /** Light load on other databases: about one insert from the ingest group and one count from the dev group a second each. */
 final class OtherDatabasesLoad {
-    private record Database(Client writer, Client reader, Counter rowCount) {}
+    /** {@code rowCount} counts the events after the {@code initialRowCount} of earlier runs. */
+    private record Database(Client writer, Client reader, long initialRowCount, Counter rowCount) {}
 
     private final Run run;
     private final List<String> names;
@@ -73,9 +74,12 @@ final class OtherDatabasesLoad {
 
     void connectClients() throws SQLException {
         for (String name : names) {
+            Client writer = new Client(run.target(), Group.INGEST, name);
+            lastEventId.accumulateAndGet(writer.queryLong("SELECT max(event_id) FROM events"), Math::max);
             Database database = new Database(
-                    Client.connectClients(run.target(), Group.INGEST, name, 1).getFirst(),
+                    writer,
                     new Client(run.target(), Group.DEV, name),
+                    writer.queryLong("SELECT count(*) FROM events"),
                     new Counter());
             countEvents(database).checkResponse();
             databases.add(database);
@@ -137,7 +141,7 @@ final class OtherDatabasesLoad {
 
     private Request.Check countEvents(Database database) throws SQLException {
         long sendTime = Clock.getNanos();
-        long rowCount = database.reader().queryLong("SELECT count(*) FROM events");
+        long rowCount = database.reader().queryLong("SELECT count(*) FROM events") - database.initialRowCount();
         Observation observation = Observation.finishQuery(sendTime, Observation.PROMISED_STALENESS);
         return () -> run.findings()
                 .reportAnswer(

@@ -142,7 +142,11 @@ final class History {
 
     /** Codes are unique and unordered. */
     String getTrackingCode(long index) {
-        return "VF" + (1_000_000_000_000L + permuteBits(index + seed, TRACKING_BITS, MULTIPLIER));
+        return "VF" + getTrackingNumber(index);
+    }
+
+    long getTrackingNumber(long index) {
+        return 1_000_000_000_000L + permuteBits(index + seed, TRACKING_BITS, MULTIPLIER);
     }
 
     /** A permutation of the integers of an even {@code bitCount}. The inverse of {@code multiplier} gives its inverse. */

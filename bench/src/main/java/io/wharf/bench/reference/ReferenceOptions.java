@@ -5,7 +5,7 @@ import picocli.CommandLine.Option;
 /** The options that only the reference profile has. */
 public final class ReferenceOptions {
     public static final String LIMITS = "--update-percent and --old-update-percent must be from 0 to 100,"
-            + " and --heavy-rate and --history-delay-seconds must not be negative";
+            + " and --heavy-rate and the durations must not be negative";
 
     @Option(
             names = "--data-set",
@@ -32,13 +32,25 @@ public final class ReferenceOptions {
     @Option(names = "--no-projections", description = "Give Wharf the B-tree indexes that PostgreSQL gets.")
     private boolean omitsProjections;
 
+    @Option(
+            names = "--max-index-wait-seconds",
+            description = "How long the run waits for Wharf to merge the runs of its indexes after the load.")
+    private int maxIndexWaitSeconds = 300;
+
+    @Option(
+            names = "--keep-load",
+            description =
+                    "On Wharf, clone the loaded table before the run. Each further --step run then starts from that clone.")
+    private boolean keepsLoad;
+
     public boolean isValid() {
         return updatePercent >= 0
                 && updatePercent <= 100
                 && oldUpdatePercent >= 0
                 && oldUpdatePercent <= 100
                 && heavyQueriesPerSecond >= 0
-                && historyDelaySeconds >= 0;
+                && historyDelaySeconds >= 0
+                && maxIndexWaitSeconds >= 0;
     }
 
     HistoryPeriod getPeriod() {
@@ -59,6 +71,14 @@ public final class ReferenceOptions {
 
     int getHistoryDelaySeconds() {
         return historyDelaySeconds;
+    }
+
+    int getMaxIndexWaitSeconds() {
+        return maxIndexWaitSeconds;
+    }
+
+    boolean keepsLoad() {
+        return keepsLoad;
     }
 
     boolean omitsProjections() {

@@ -36,7 +36,13 @@ public final class ReferenceTables {
     private static final List<String> B_TREES =
             List.of(ShipmentTables.CUSTOMER_INDEX, "CREATE INDEX IF NOT EXISTS by_time ON shipments (created_at)");
 
-    private static final Duration INDEX_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration BUILD_TIMEOUT = Duration.ofMinutes(30);
+    private static final int POLLS_PER_MESSAGE = 15;
+
+    /** The merges count as ended with this many runs in each index, or once no size has changed for {@link #SETTLED_PERIOD}. */
+    private static final int SETTLED_RUN_COUNT = 10;
+
+    private static final Duration SETTLED_PERIOD = Duration.ofSeconds(30);
 
     private final Run run;
     private final String database;
@@ -101,12 +107,67 @@ public final class ReferenceTables {
             run.report().addValue("load_seconds", Clock.getSecondsSince(startTime));
         }
         if (setup.runsWorkload()) {
-            long startTime = Clock.getNanos();
-            if (isPostgres || !isWholeRun) {
-                createIndexes();
+            try (Client client = new Client(run.target(), Group.ETL, database)) {
+                if (client.queryLong("SELECT run_count FROM history_end") == 0) {
+                    if (isPostgres || !isWholeRun) {
+                        createIndexes();
+                    }
+                    finishLoad(client);
+                } else {
+                    restoreLoad(client);
+                }
+                client.executeStatements("UPDATE history_end SET run_count = run_count + 1");
             }
-            finishIndexes();
-            run.report().addValue("index_wait_seconds", Clock.getSecondsSince(startTime));
+        }
+    }
+
+    private void finishLoad(Client client) throws SQLException {
+        if (run.target().isPostgres()) {
+            client.executeStatements("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT");
+            return;
+        }
+        waitForIndexes(client);
+        if (options.keepsLoad()) {
+            client.executeStatements("CREATE TABLE loaded_shipments CLONE shipments");
+        }
+    }
+
+    private void restoreLoad(Client client) throws SQLException {
+        if (client.queryLong("SELECT count(*) FROM pg_class WHERE relname = 'loaded_shipments'") == 0) {
+            throw new SQLException("an earlier run without --keep-load has changed the table; load it again", "55000");
+        }
+        client.executeStatements("DROP TABLE IF EXISTS shipments", "CREATE TABLE shipments CLONE loaded_shipments");
+        waitForIndexes(client);
+    }
+
+    /** Waits until the indexes cover the table, and then for a limited time until their merges have ended. */
+    private void waitForIndexes(Client client) throws SQLException {
+        String indexes = " FROM wharf_index_storage WHERE table_name = 'shipments'";
+        long startTime = Clock.getNanos();
+        long changeTime = startTime;
+        long previousBytes = 0;
+        for (int pollCount = 1; ; pollCount++) {
+            boolean isComplete = client.queryLong("SELECT count(*)" + indexes + " AND unindexed_files > 0") == 0;
+            long runCount = client.queryLong("SELECT max(run_count)" + indexes);
+            long sizeBytes = client.queryLong("SELECT sum(size_bytes)" + indexes);
+            changeTime = sizeBytes == previousBytes ? changeTime : Clock.getNanos();
+            previousBytes = sizeBytes;
+            double seconds = Clock.getSecondsSince(startTime);
+            if (isComplete
+                    && (runCount <= SETTLED_RUN_COUNT
+                            || Clock.getSecondsSince(changeTime) > SETTLED_PERIOD.toSeconds()
+                            || seconds >= options.getMaxIndexWaitSeconds())) {
+                run.report().addValue("index_wait_seconds", seconds);
+                run.report().addValue("max_index_runs_at_start", runCount);
+                return;
+            }
+            if (seconds > BUILD_TIMEOUT.toSeconds()) {
+                throw new SQLException("the indexes are incomplete after " + BUILD_TIMEOUT, "57014");
+            }
+            if (pollCount % POLLS_PER_MESSAGE == 1) {
+                run.printProgress("Waiting for the indexes: one has %,d runs".formatted(runCount));
+            }
+            Clock.sleep(Duration.ofSeconds(1));
         }
     }
 
@@ -121,8 +182,8 @@ public final class ReferenceTables {
             client.executeStatements(
                     "CREATE TABLE shipments (" + COLUMNS + ", " + PrimaryKey.BIGINT.formatConstraint() + ")"
                             + (run.target().isPostgres() ? " WITH (fillfactor = 70)" : ""),
-                    "CREATE TABLE history_end (micros bigint NOT NULL, parameters text NOT NULL)",
-                    "INSERT INTO history_end VALUES (" + history.getEndMicros() + ", '" + parameters + "')");
+                    "CREATE TABLE history_end (micros bigint NOT NULL, parameters text NOT NULL, run_count integer NOT NULL)",
+                    "INSERT INTO history_end VALUES (" + history.getEndMicros() + ", '" + parameters + "', 0)");
             for (Merge merge : history.listMerges()) {
                 client.executeStatements("CREATE TABLE " + merge.getSourceTable() + " (" + COLUMNS + ")");
             }
@@ -135,22 +196,6 @@ public final class ReferenceTables {
         try (Client client = new Client(run.target(), Group.ETL, database)) {
             client.executeStatements(
                     Stream.concat(indexes.stream(), Stream.of(TRACKING_INDEX)).toArray(String[]::new));
-        }
-    }
-
-    private void finishIndexes() throws SQLException {
-        try (Client client = new Client(run.target(), Group.ETL, database)) {
-            if (run.target().isPostgres()) {
-                client.executeStatements("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT");
-                return;
-            }
-            long deadline = Clock.getNanos() + INDEX_TIMEOUT.toNanos();
-            while (client.queryLong("SELECT count(*) FROM wharf_index_storage WHERE unindexed_files > 0") > 0) {
-                if (Clock.getNanos() > deadline) {
-                    throw new SQLException("the indexes are incomplete after " + INDEX_TIMEOUT, "57014");
-                }
-                Clock.sleep(Duration.ofSeconds(1));
-            }
         }
     }
 

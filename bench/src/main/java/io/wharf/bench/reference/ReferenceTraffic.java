@@ -19,12 +19,14 @@ import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The traffic of the reference load. It records every write and every answer, and checks the answers after the run. */
 public final class ReferenceTraffic implements Traffic {
@@ -176,6 +178,10 @@ public final class ReferenceTraffic implements Traffic {
     public void checkResults() throws SQLException {
         try (Client client = new Client(run.target(), Group.SCIENCE, database)) {
             ingest.resolveUnknownOutcomes(client);
+            // The server scans the table while the client checks the answers.
+            AtomicReference<TableReconciliation.TableSums> sums = new AtomicReference<>();
+            CompletableFuture<Void> scan =
+                    Tasks.startConcurrently(List.of(client), reader -> sums.set(TableReconciliation.readSums(reader)));
             run.printProgress("Checking %,d answers".formatted(responses.size()));
             long startTime = Clock.getNanos();
             CommitIndex commits = new CommitIndex(log);
@@ -185,7 +191,8 @@ public final class ReferenceTraffic implements Traffic {
             run.report().addValue("check_seconds", Clock.getSecondsSince(startTime));
             staleness.addToReport(run.report());
             run.printProgress("Reconciling the table with the model");
-            Verdict verdict = TableReconciliation.reconcileTable(client, commits);
+            scan.join();
+            Verdict verdict = TableReconciliation.reconcileTable(Objects.requireNonNull(sums.get()), commits);
             run.findings().reportAnswer("reconciliation", verdict.problem());
             run.report().addValue("reconciliation", verdict.problem() == null ? "exact" : "failed");
         }

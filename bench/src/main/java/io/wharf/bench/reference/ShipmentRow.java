@@ -121,6 +121,10 @@ final class ShipmentRow {
         return history.getTrackingCode(index);
     }
 
+    long getTrackingNumber() {
+        return history.getTrackingNumber(index);
+    }
+
     int getStatus() {
         return getGroup(Attribute.STATUS);
     }

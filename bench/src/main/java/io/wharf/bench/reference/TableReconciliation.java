@@ -6,68 +6,56 @@ import io.wharf.bench.model.Answer;
 import io.wharf.bench.model.AnswerChecker;
 import io.wharf.bench.model.Observation;
 import io.wharf.bench.model.Verdict;
-import io.wharf.bench.shipments.Hashing;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /** The final comparison of the whole table with the model. Each sum is weighted by the key, so that values which moved between rows are noticed. */
 final class TableReconciliation {
-    private record Term(String sql, ToLongFunction<ShipmentRow> getValue) {}
+    /** The server's sums, and when they were read. */
+    record TableSums(long fingerprint, Observation observation) {}
 
-    private static final int WEIGHT_MODULUS = 1009;
+    private static final long CHARGE_COEFFICIENT = 0x9E3779B97F4A7C15L;
 
-    private static final List<Term> TERMS = List.of(
-            new Term("1", _ -> 1),
-            new Term("(shipment_id % 1000003)", row -> row.getShipmentId() % 1_000_003),
-            new Term("customer_id", row -> row.getGroup(Attribute.CUSTOMER)),
-            new Term("carrier_id", row -> row.getGroup(Attribute.CARRIER)),
-            new Term("origin_id", ShipmentRow::getOriginId),
-            new Term("destination_id", row -> row.getGroup(Attribute.DESTINATION)),
-            new Term(
-                    "ascii(status) * length(status)",
-                    row -> (long) row.getStatusName().charAt(0)
-                            * row.getStatusName().length()),
-            new Term(
-                    "ascii(substr(service_level, 2))",
-                    row -> row.getServiceLevel().charAt(1)),
-            new Term(
-                    "ascii(substr(tracking_code, 9))",
-                    row -> row.getTrackingCode().charAt(8)),
-            new Term("weight_grams", ShipmentRow::getWeightGrams),
-            new Term("charge", ShipmentRow::getChargeCents),
-            new Term("scan_count", ShipmentRow::getScanCount),
-            new Term(
-                    "extract(minute FROM created_at AT TIME ZONE 'UTC')::integer",
-                    row -> Math.floorMod(Math.floorDiv(row.getCreatedMicros(), 60_000_000), 60)));
-
-    private static final long[] COEFFICIENTS = new long[TERMS.size()];
-
-    static {
-        Arrays.setAll(COEFFICIENTS, index -> Hashing.combineHash(0, index) | 1);
-    }
+    /** The counterpart of {@link #computeFingerprint}. It requires a session in UTC. */
+    private static final String SQL = """
+            SELECT sum((shipment_id % 1009 + 1) * (1 + shipment_id % 1000003 + 3::bigint * customer_id + 5003 * carrier_id
+                + 701 * origin_id + 907 * destination_id + 11 * ascii(status) * length(status) + 13001 * length(service_level)
+                + 17011 * ascii(substr(tracking_code, 15)) + 19::bigint * weight_grams + 23003::bigint * scan_count
+                + 29009 * date_part('minute', created_at)::integer)), sum((shipment_id % 1009 + 1) * charge)
+            FROM shipments""";
 
     private TableReconciliation() {}
 
-    /** Requires that the table holds every acknowledged write exactly once, and nothing that was not sent. */
-    static Verdict reconcileTable(Client client, CommitIndex commits) throws SQLException {
-        String sql = TERMS.stream()
-                .map(term -> "sum((shipment_id % " + WEIGHT_MODULUS + " + 1) * " + term.sql() + ")")
-                .collect(Collectors.joining(", ", "SELECT ", " FROM shipments"));
+    private static long computeFingerprint(ShipmentRow row) {
+        long shipmentId = row.getShipmentId();
+        long sum = 1
+                + shipmentId % 1_000_003
+                + 3L * row.getGroup(Attribute.CUSTOMER)
+                + 5003L * row.getGroup(Attribute.CARRIER)
+                + 701L * row.getOriginId()
+                + 907L * row.getGroup(Attribute.DESTINATION)
+                + 11L * row.getStatusName().charAt(0) * row.getStatusName().length()
+                + 13_001L * row.getServiceLevel().length()
+                + 17_011 * ('0' + row.getTrackingNumber() % 10)
+                + 19L * row.getWeightGrams()
+                + 23_003L * row.getScanCount()
+                + 29_009L * Math.floorMod(Math.floorDiv(row.getCreatedMicros(), 60_000_000), 60);
+        return (shipmentId % 1009 + 1) * (sum + CHARGE_COEFFICIENT * row.getChargeCents());
+    }
+
+    static TableSums readSums(Client client) throws SQLException {
         long sendTime = Clock.getNanos();
-        long[] sums = client.sendRequest(connection -> Answer.runQuery(connection, sql, List.of()))
+        long[] sums = client.sendRequest(connection -> Answer.runQuery(connection, SQL, List.of()))
                 .rows()
                 .getFirst();
-        Observation observation = Observation.finishQuery(sendTime, Duration.ZERO);
-        long fingerprint = 0;
-        for (int index = 0; index < sums.length; index++) {
-            fingerprint += COEFFICIENTS[index] * sums[index];
-        }
+        return new TableSums(sums[0] + CHARGE_COEFFICIENT * sums[1], Observation.finishQuery(sendTime, Duration.ZERO));
+    }
+
+    /** Requires that the table holds every acknowledged write exactly once, and nothing that was not sent. */
+    static Verdict reconcileTable(TableSums sums, CommitIndex commits) {
         History history = commits.getHistory();
         long initialSum = sumRanges(history.getRowCount(), history::visitInitialRows);
         long mergeSum = sumRanges(history.getSize().mergeRowCount(), history::visitMergeChanges);
@@ -75,7 +63,7 @@ final class TableReconciliation {
                 .mapToLong(batch -> sumChanges(
                         sink -> batch.visitChanges(Long.MIN_VALUE, Long.MAX_VALUE, new ShipmentRow(history), sink)))
                 .toArray();
-        return AnswerChecker.findSnapshot(fingerprint, observation, true, (search, _) -> {
+        return AnswerChecker.findSnapshot(sums.fingerprint, sums.observation, true, (search, _) -> {
                     search.addPartialContribution(null, initialSum);
                     search.addPartialContribution(commits.getMergeCommit(), mergeSum);
                     for (int number = 0; number < batchSums.length; number++) {
@@ -99,13 +87,7 @@ final class TableReconciliation {
 
     private static long sumChanges(Consumer<ChangeSink> source) {
         long[] sum = {0};
-        source.accept((row, sign) -> {
-            long rowSum = 0;
-            for (int index = 0; index < COEFFICIENTS.length; index++) {
-                rowSum += COEFFICIENTS[index] * TERMS.get(index).getValue().applyAsLong(row);
-            }
-            sum[0] += sign * rowSum * (row.getShipmentId() % WEIGHT_MODULUS + 1);
-        });
+        source.accept((row, sign) -> sum[0] += sign * computeFingerprint(row));
         return sum[0];
     }
 }

@@ -277,13 +277,15 @@ class ResponseCheckerTest {
 
     @Test
     void rejectsAPartialCommitAndReconcilesOnlyTheWholeTable() throws SQLException {
-        assertThat(TableReconciliation.reconcileTable(client, commits).problem())
+        assertThat(TableReconciliation.reconcileTable(TableReconciliation.readSums(client), commits)
+                        .problem())
                 .isNull();
         long lastKey = log.getHistory().getShipmentId(log.getAcknowledgedEnd() - 1);
         for (String change : List.of("DELETE FROM shipments", "UPDATE shipments SET origin_id = origin_id + 1")) {
             client.executeStatements("BEGIN", change + " WHERE shipment_id = " + lastKey);
             try {
-                assertThat(TableReconciliation.reconcileTable(client, commits).problem())
+                assertThat(TableReconciliation.reconcileTable(TableReconciliation.readSums(client), commits)
+                                .problem())
                         .isNotNull();
                 assertThat(listAccepted(
                                 List.of(runQuery(queries.getScanTemplates().getFirst()))))
