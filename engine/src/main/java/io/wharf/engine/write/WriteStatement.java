@@ -53,6 +53,9 @@ import org.jspecify.annotations.Nullable;
  * counts. Once the client has seen an outcome, a run with another outcome is error 40001.
  */
 public final class WriteStatement {
+    /** After other writes, finding the prefetched rows that those have changed costs more than reading fewer rows again. */
+    private static final int MIN_LATER_PREFETCH_ROW_COUNT = 16;
+
     /** Inserts the rows of a COPY from a bucket. It is called once. */
     public interface BucketLoad {
         WriteSplitter.Result loadFiles(Command.CopyFrom copy, PreparedQuery changes, Workspace workspace);
@@ -492,7 +495,10 @@ public final class WriteStatement {
                     ? cloneRows(clone, workspace.getSnapshot().getCatalog(), changed)
                     : changed;
         }
-        if (!changed.hasChanges()) {
+        // A shared commit would otherwise read the targets of a transaction's later statements again.
+        if (!changed.hasChanges()
+                || (findPointRowCount().orElse(0) >= MIN_LATER_PREFETCH_ROW_COUNT
+                        && changed.getSnapshot().getCatalog() == changed.getBase().getCatalog())) {
             prefetchTargets(changed.getBase());
         }
         boolean mayReplaceOrphans =
