@@ -2,7 +2,10 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.commit.PinnedSnapshot;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,37 @@ class KeyJoinTest extends EngineTestBase {
 
         local.execute("INSERT INTO s SELECT k FROM t WHERE k BETWEEN 70000 AND 120000 AND k % 3001 <> 0");
         assertThat(observeWrite(sql, true)).isEqualTo(observeWrite(sql, false));
+    }
+
+    @Test
+    void sparseWritesRemoveTheValuesOfRowSlotsFromProjections() {
+        local.execute("CREATE TABLE t (k int PRIMARY KEY, created timestamp, n int, label text)");
+        local.execute("CREATE INDEX ON t USING projection (created) INCLUDE (k) WITH (measures = 'sum(n)')");
+        String rows =
+                "SELECT 2 * n, timestamp '2026-01-01' + n * interval '1 s', n, md5(n::text) FROM generate_series(%d, %d) n";
+        for (int file = 0; file < 6; file++) {
+            local.execute("INSERT INTO t " + rows.formatted(file * 25_000, file * 25_000 + 24_999));
+        }
+        String update = " ON CONFLICT (k) DO UPDATE SET n = -1";
+        long fetchedBytes = cluster.countFetchedBytes();
+
+        remote.execute("INSERT INTO t (" + rows.formatted(0, 150_000) + " WHERE n % 5003 = 0 UNION ALL "
+                + rows.formatted(200_000, 220_000) + ")" + update);
+        remote.execute("BEGIN");
+        for (int first : new int[] {8, 10}) {
+            remote.execute("INSERT INTO t (k) VALUES "
+                    + IntStream.range(0, 20)
+                            .mapToObj(index -> "(" + (first + 14_000 * (index % 10) + first * 100 * (index / 10)) + ")")
+                            .collect(Collectors.joining(", "))
+                    + update);
+        }
+        remote.execute("COMMIT");
+
+        assertThat(cluster.countFetchedBytes() - fetchedBytes).isBetween(100_000L, 1_500_000L);
+        assertThat(remote.queryValue("SELECT count(*) FROM t WHERE n = -1")).isEqualTo("70");
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            assertThat(ProjectionContents.assertEqualToScans(pin.getState())).isEqualTo(1);
+        }
     }
 
     @Test

@@ -498,7 +498,9 @@ public final class WriteStatement {
         // A shared commit would otherwise read the targets of a transaction's later statements again.
         if (!changed.hasChanges()
                 || (findPointRowCount().orElse(0) >= MIN_LATER_PREFETCH_ROW_COUNT
-                        && changed.getSnapshot().getCatalog() == changed.getBase().getCatalog())) {
+                        && changed.getSnapshot()
+                                .getCatalog()
+                                .equals(changed.getBase().getCatalog()))) {
             prefetchTargets(changed.getBase());
         }
         boolean mayReplaceOrphans =

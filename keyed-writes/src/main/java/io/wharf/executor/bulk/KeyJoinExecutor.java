@@ -50,6 +50,11 @@ public final class KeyJoinExecutor implements AutoCloseable {
     /** Further queries are passed on, to an executor that queues them and spills. */
     private static final int MAX_RUNNING_COUNT = 2;
 
+    /** A join with a small source takes this part of the permits and the memory of another, so that all parts of a sparse write can run. */
+    private static final int SMALL_JOIN_DIVISOR = 4;
+
+    private static final int MAX_SMALL_SOURCE_ROW_COUNT = 2_000_000;
+
     /** The next window is read while the last tasks of the previous one run. */
     private static final int WINDOWS_PER_QUERY = 2;
 
@@ -63,7 +68,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
     private final ExecutorService pool;
     private final TaskStream.Workers workers;
     private final MemoryAccount memory = MemoryPool.HEAP.openAccount(MemoryUse.JOIN_WINDOWS);
-    private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
+    private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT * SMALL_JOIN_DIVISOR);
 
     public KeyJoinExecutor(DataFileCache files, Settings settings) {
         this.files = files;
@@ -132,30 +137,26 @@ public final class KeyJoinExecutor implements AutoCloseable {
                 : null;
     }
 
-    /** Returns null if the node already runs {@link #MAX_RUNNING_COUNT} joins, or the memory pool has no room for another. */
+    /** Returns null if the node already runs the equivalent of {@link #MAX_RUNNING_COUNT} large joins, or the memory pool has no room for another. */
     @Nullable
     RowStream tryStartJoin(MergeOperator merge, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
-        if (!permits.tryAcquire()) {
+        int permitCount = hasSmallSource(merge, context.snapshot()) ? 1 : SMALL_JOIN_DIVISOR;
+        if (!permits.tryAcquire(permitCount)) {
             return null;
         }
-        long windowBytes = WINDOWS_PER_QUERY * settings.maxWindowBytes;
+        long maxWindowBytes = Math.max(1, settings.maxWindowBytes * permitCount / SMALL_JOIN_DIVISOR);
+        long windowBytes = WINDOWS_PER_QUERY * maxWindowBytes;
         if (!memory.tryAcquireBytes(windowBytes, Long.MAX_VALUE)) {
-            permits.release();
+            permits.release(permitCount);
             return null;
         }
         Runnable releaseJoin = () -> {
             memory.addBytes(-windowBytes);
-            permits.release();
+            permits.release(permitCount);
         };
         try {
             return new TaskStream(
-                    new KeyJoin(
-                            merge,
-                            files,
-                            context,
-                            sourceQuery.get().execute(context),
-                            settings.maxWindowBytes,
-                            releaseJoin),
+                    new KeyJoin(merge, files, context, sourceQuery.get().execute(context), maxWindowBytes, releaseJoin),
                     workers,
                     context.cancellation());
         } catch (RuntimeException | Error failure) {
@@ -164,21 +165,33 @@ public final class KeyJoinExecutor implements AutoCloseable {
         }
     }
 
+    /** Returns whether the source only scans tables, which have few rows in all, and at most an eighth of the target's. */
+    private static boolean hasSmallSource(MergeOperator merge, DatabaseSnapshot snapshot) {
+        long targetRowCount = snapshot.getTable(merge.getTarget().table().id()).getRowCount();
+        return !Plans.containsNode(
+                        merge.getSource(),
+                        node -> node instanceof Plan.TableFunction || node instanceof Plan.CommonTableScan)
+                && countScannedRows(merge.getSource(), snapshot)
+                        <= Math.min(MAX_SMALL_SOURCE_ROW_COUNT, targetRowCount / 8);
+    }
+
+    private static long countScannedRows(Plan plan, DatabaseSnapshot snapshot) {
+        List<Plan> nodes = new ArrayList<>();
+        Plans.forEachNode(plan, nodes::add);
+        return nodes.stream()
+                .mapToLong(node -> node instanceof Plan.TableScan scan
+                        ? snapshot.getTable(scan.table().id()).getRowCount()
+                        : 0)
+                .sum();
+    }
+
     @Override
     public void close() {
         pool.shutdown();
     }
 
     boolean isApplicable(Plan plan, MergeOperator merge, DatabaseSnapshot snapshot) {
-        List<Plan> nodes = new ArrayList<>();
-        Plans.forEachNode(plan, nodes::add);
-        long rowCount = 0;
-        for (Plan node : nodes) {
-            if (node instanceof Plan.TableScan scan) {
-                rowCount += snapshot.getTable(scan.table().id()).getRowCount();
-            }
-        }
-        return rowCount >= settings.minRowCount
+        return countScannedRows(plan, snapshot) >= settings.minRowCount
                 && (merge.getTargetColumns().isEmpty()
                         || SegmentColumns.allowRandomAccess(
                                 snapshot.getTable(merge.getTarget().table().id())

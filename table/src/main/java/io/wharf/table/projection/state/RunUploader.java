@@ -113,9 +113,7 @@ record RunUploader(UploadScope scope, List<ProjectionLayout> layouts, List<Colum
             ProjectionDelta.Builder delta = ProjectionDelta.newBuilder();
             task.inline.added().forEach(rows -> addRows(rows, true, writers, delta));
             task.inline.removed().forEach(rows -> addRows(rows, false, writers, delta));
-            for (ChangedRows change : task.changes) {
-                change.forEachBatch(columns, rows -> addRows(rows, change.isAdded(), writers, delta));
-            }
+            ChangedRows.forEachBatch(task.changes, columns, (rows, isAdded) -> addRows(rows, isAdded, writers, delta));
             for (int index = 0; index < layouts.size(); index++) {
                 Optional<ProjectionRunRecord> run = writers.get(index).finishRun();
                 delta.addUploadsBuilder()
