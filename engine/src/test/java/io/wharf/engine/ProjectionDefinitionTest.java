@@ -54,7 +54,9 @@ class ProjectionDefinitionTest extends StoredIndexTestBase {
     void choosesGroupsAndMeasuresWithoutOptions() {
         local.execute("CREATE INDEX p ON shipments USING projection (created_at) "
                 + "INCLUDE (id, customer_id, city, status, charge, score, is_paid)");
-        assertThat(printIndex("p")).endsWith("WITH (groups='status; is_paid', measures='count(*), sum(charge)')");
+        assertThat(printIndex("p"))
+                .endsWith(
+                        "WITH (groups='status; is_paid', measures='count(*), min(created_at), max(created_at), sum(charge)')");
     }
 
     @Test

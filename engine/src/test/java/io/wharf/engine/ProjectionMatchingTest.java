@@ -37,7 +37,7 @@ class ProjectionMatchingTest extends ProjectionTestBase {
             (kind, at) | SELECT count(*) FROM events WHERE kind = 1 AND at > NULL::timestamp + interval '1 day' | totals
             (kind, at) | SELECT a.id, e.at FROM accounts a, LATERAL (SELECT at FROM events WHERE kind = a.id ORDER BY at DESC LIMIT 2) e ORDER BY 1, 2 LIMIT 9 | ordered entries
             (kind, at) | SELECT a.id, e.at FROM accounts a LEFT JOIN events e ON e.kind = a.id | entries
-            (kind, at) | SELECT kind, max(at) FROM events WHERE kind < 3 AND kind > 0 GROUP BY 1 | entries
+            (kind, at) | SELECT kind, max(at) FROM events WHERE kind < 3 AND kind > 0 GROUP BY 1 | totals
             (at) | SELECT count(*) FROM events WHERE at >= timestamptz '2024-03-10 07:10+00' | totals
             (at) | SELECT date_trunc('hour', at AT TIME ZONE 'UTC'), count(*) FROM events GROUP BY 1 | totals
             (at) | SELECT date_trunc('hour', at::timestamptz), count(*) FROM events GROUP BY 1 | totals
@@ -56,6 +56,10 @@ class ProjectionMatchingTest extends ProjectionTestBase {
             (at) WITH (measures = 'avg(at - day)') | SELECT avg(at - day) FROM events WHERE at < '2000-01-01' | totals
             (at) WITH (measures = 'sum(100 / pieces) FILTER (WHERE pieces > 0)') | SELECT avg(100 / pieces) FILTER (WHERE pieces > 0) FROM events | totals
             (at) WITH (groups = 'pieces') | SELECT sum(100 / pieces) FILTER (WHERE pieces > 0) FROM events | totals
+            (at) WITH (measures = 'sum(id)') | SELECT avg(id::numeric - 0.5), sum(id::numeric + id) FROM events | totals
+            (kind, at) INCLUDE (id) | WITH r AS (SELECT id, kind, id + 1 AS next FROM events WHERE kind < 3 AND kind >= 0) SELECT a.kind, count(*), max(b.id) FROM r a JOIN r b ON a.next = b.id GROUP BY 1 | entries
+            (kind, at) | WITH r AS (SELECT * FROM events WHERE kind IN (1, 2)) SELECT a.kind, count(b.kind), sum(b.kind) FROM (SELECT DISTINCT kind FROM r) a LEFT JOIN r b ON b.kind = a.kind + 1 GROUP BY 1 | totals
+            (kind, at) | SELECT n FROM unnest(string_to_array(repeat('9,1,', 150), ',', '')::int[]) n WHERE NOT EXISTS (SELECT FROM events WHERE kind = n) | entries
             (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces > 1 | totals
             (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces = 3 | entries
             """)

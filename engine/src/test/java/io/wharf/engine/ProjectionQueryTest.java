@@ -34,6 +34,10 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "date_part('week', s.at)",
             "to_char(s.at, 'YYYY-MM-DD')",
             "floor(extract(epoch FROM s.at) / 7200) * 7200",
+            "extract(epoch FROM s.at)::bigint / 86400",
+            "date_trunc('week', s.at + interval '1 day') - interval '1 day'",
+            "date_trunc('hour', s.at - interval '1 month 3 days 90 minutes')",
+            "s.at::time BETWEEN '01:30' AND '17:00'",
             "s.at > {time}");
 
     private static final List<String> MEASURES = List.of(
@@ -43,6 +47,7 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "avg(s.charge) FILTER (WHERE s.status <> 'new'), max(CASE s.status WHEN 'done' THEN s.weight END)",
             "sum(s.charge) FILTER (WHERE s.weight > 500), count(*) FILTER (WHERE s.weight > 500)",
             "sum(CASE WHEN s.weight > 500 THEN 1 ELSE 0 END), sum(coalesce(s.charge, 1.5)), sum(s.charge * 1.19)",
+            "sum(CASE WHEN s.status = 'late' THEN -s.charge ELSE s.charge END), avg(s.weight * CASE s.status WHEN 'new' THEN -1 ELSE 1 END)",
             "count(*) FILTER (WHERE s.at >= {time}), sum(s.charge) FILTER (WHERE s.at <= {time})",
             "count(DISTINCT s.status), min(s.status), bool_or(s.status = 'late'), sum(length(s.status)), sum(s.weight::bigint)");
 
@@ -70,6 +75,7 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "SELECT d, {measures} FROM {days} LEFT JOIN {join} date_trunc('day', s.at) = d AND {where} GROUP BY 1",
             "SELECT d, {measures} FROM {days} LEFT JOIN {join} s.at >= d AND s.at < d + interval '2 days' AND {where} GROUP BY 1",
             "SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY s.carrier_id DESC), {measures} FROM {from}",
+            "WITH r AS (SELECT * FROM {from}) SELECT status, count(*), (SELECT sum(charge) FROM r WHERE status = 'new') FROM r GROUP BY 1",
             "SELECT DISTINCT s.status FROM {from}",
             "SELECT k.id, (SELECT sum(s.charge) FROM {from} AND s.carrier_id = k.id) FROM carriers k");
 
@@ -175,6 +181,16 @@ class ProjectionQueryTest extends ProjectionTestBase {
             assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_time: totals");
             assertAnswer(session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: totals");
         }
+        for (String bucket : BUCKETS) {
+            String query = "SELECT " + bucket
+                    + ", count(*) FROM {from} AND s.at BETWEEN '1980-01-01' AND '2400-01-01' GROUP BY 1";
+            assertAnswer(session, fillTemplate(query, "true", "true"), "by_time: totals");
+        }
+        // In the year 2300, a float does not distinguish the last microsecond of an hour from the next hour.
+        String floatQuery =
+                "SELECT floor(date_part('epoch', at) / 3600), count(*) FROM shipments WHERE at BETWEEN '1980-01-01' AND '%s' GROUP BY 1";
+        assertAnswer(session, floatQuery.formatted("2030-01-01"), "by_time: totals");
+        assertAnswer(session, floatQuery.formatted("2400-01-01"), "by_time: entries");
         for (String query : ENTRY_QUERIES) {
             assertAnswer(session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: entries");
         }

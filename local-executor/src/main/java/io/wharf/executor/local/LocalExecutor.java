@@ -12,6 +12,7 @@ import io.wharf.executor.local.summary.SummaryCache;
 import io.wharf.optimizer.placement.ExpressionPlacement;
 import io.wharf.optimizer.rewrite.IntervalSums;
 import io.wharf.optimizer.rewrite.JsonbEquality;
+import io.wharf.optimizer.rewrite.ProjectedCommonTables;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DataFile;
 import io.wharf.table.DataFileCache;
@@ -68,8 +69,8 @@ public final class LocalExecutor implements AutoCloseable {
     /** Returns null if {@code plan} has no local form. */
     public @Nullable PhysicalPlan compileQuery(Plan plan) {
         try {
-            Plan rewritten = IntervalSums.rewritePlan(
-                    JsonbEquality.rewritePlan(ExpressionPlacement.placeForLazyExecution(plan)));
+            Plan rewritten = IntervalSums.rewritePlan(JsonbEquality.rewritePlan(
+                    ExpressionPlacement.placeForLazyExecution(ProjectedCommonTables.rewritePlan(plan))));
             return new LocalQuery(
                     rewritten, () -> new Planner(rewritten, columns, summaries, general), columns, projectionAdmission);
         } catch (FallbackException e) {

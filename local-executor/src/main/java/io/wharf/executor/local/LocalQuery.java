@@ -84,6 +84,7 @@ final class LocalQuery implements PhysicalPlan {
             if (retriesAfterEviction && !e.isCostLimit() && columns.getUnmapCount() != unmapCount) {
                 return tryExecute(context, false, observer);
             }
+            execution.recordFallback(e);
             LOGGER.debug("The general executor runs the query: {}", e.getMessage());
         } catch (IllegalStateException | CompletionException e) {
             columns.recoverFromEviction(e, unmapCount);

@@ -90,10 +90,15 @@ final class ProjectionBinder {
                 .anyMatch(check -> check instanceof Expression.InList || check instanceof Expression.ArrayComparison);
     }
 
-    /** The sum of each included integer or numeric column that is no identifier. */
+    /** The first and the last time, and the sum of each included integer or numeric column that is no identifier. */
     private List<ProjectionDefinition.Measure> listDefaultMeasures() {
+        IndexDefinition.Key time = IndexDefinition.Key.createValue(
+                index.keys().getLast().columnId(), index.keys().getLast().expressionSql());
         return Stream.concat(
-                        Stream.of(new ProjectionDefinition.Measure("count", null)),
+                        Stream.of(
+                                new ProjectionDefinition.Measure("count", null),
+                                new ProjectionDefinition.Measure("min", time),
+                                new ProjectionDefinition.Measure("max", time)),
                         streamIncludedColumns()
                                 .filter(column -> ProjectionColumns.supportsMeasure("sum", column.type())
                                         && !isIdentifier(column))

@@ -26,7 +26,7 @@ public final class AggregateOperator implements Operator {
     private final @Nullable ScanBudget budget;
     private final List<SqlType> keyTypes;
     private final List<Supplier<Accumulator>> factories = new ArrayList<>();
-    private final Map<Integer, Supplier<CallState>> stateFactories = new HashMap<>();
+    private final Map<Integer, CallState.Factory> stateFactories = new HashMap<>();
 
     /** {@code plan} is supported. */
     public AggregateOperator(Plan.Aggregate plan, Operator input) {
@@ -37,9 +37,9 @@ public final class AggregateOperator implements Operator {
         for (Plan.AggregateCall call : plan.calls()) {
             CollectedCall.Finisher finisher = Finishers.findFinisher(call.function());
             if (PercentileCall.isSupported(call)) {
-                stateFactories.put(factories.size(), () -> new PercentileCall(call));
+                stateFactories.put(factories.size(), _ -> new PercentileCall(call));
             } else if (finisher != null) {
-                stateFactories.put(factories.size(), () -> new CollectedCall(call, finisher));
+                stateFactories.put(factories.size(), isUnlimited -> new CollectedCall(call, finisher, isUnlimited));
             }
             factories.add(Objects.requireNonNullElse(Accumulator.findFactory(call.function()), Accumulator.Count::new));
         }

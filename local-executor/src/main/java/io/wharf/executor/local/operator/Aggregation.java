@@ -43,9 +43,9 @@ public final class Aggregation {
             Plan.Aggregate plan,
             List<SqlType> keyTypes,
             List<Supplier<Accumulator>> factories,
-            Map<Integer, Supplier<CallState>> stateFactories,
+            Map<Integer, CallState.Factory> stateFactories,
             boolean isUnlimited) {
-        stateFactories.forEach((callIndex, factory) -> collectedCalls.put(callIndex, factory.get()));
+        stateFactories.forEach((callIndex, factory) -> collectedCalls.put(callIndex, factory.createState(isUnlimited)));
         this.isUnlimited = isUnlimited;
         this.plan = plan;
         this.groups = new GroupTable(keyTypes);

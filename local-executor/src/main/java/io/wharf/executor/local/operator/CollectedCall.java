@@ -1,5 +1,6 @@
 package io.wharf.executor.local.operator;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.data.SessionContext;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -32,13 +33,18 @@ final class CollectedCall implements CallState {
     /** Bounds the heap that one query holds. */
     private static final int MAX_ROW_COUNT = 250_000;
 
+    /** A value in its batch, in two copies, and boxed. */
+    private static final int BYTES_PER_VALUE = 64;
+
+    private final boolean isUnlimited;
     private final Plan.AggregateCall call;
     private final Finisher finisher;
     private final List<Symbol> symbols;
     private final List<RowBatch> batches = new ArrayList<>();
     private final IntArrayList groupIds = new IntArrayList();
 
-    CollectedCall(Plan.AggregateCall call, Finisher finisher) {
+    CollectedCall(Plan.AggregateCall call, Finisher finisher, boolean isUnlimited) {
+        this.isUnlimited = isUnlimited;
         this.call = call;
         this.finisher = finisher;
         this.symbols = Stream.concat(
@@ -50,7 +56,10 @@ final class CollectedCall implements CallState {
     @Override
     public void addRows(int[] rowGroupIds, Rows rows) {
         groupIds.addElements(groupIds.size(), rowGroupIds);
-        if (groupIds.size() > MAX_ROW_COUNT) {
+        if (isUnlimited) {
+            // Without a value count, the charge outlasts a streaming step.
+            AllocationBudget.chargeBytes((long) BYTES_PER_VALUE * symbols.size() * rowGroupIds.length, 0);
+        } else if (groupIds.size() > MAX_ROW_COUNT) {
             throw FallbackException.createCostLimit("an aggregate collects too many rows");
         }
         batches.add(rows.getColumns(symbols));

@@ -22,7 +22,7 @@ public record ExistsStep(Step.Filter filter, JoinStep join, boolean negated) imp
 
     @Override
     public Rows transformRows(Rows rows, Execution execution) {
-        if (rows.getRowCount() <= MAX_ROW_BY_ROW_COUNT) {
+        if (rows.getRowCount() <= (searchesProjection() ? JoinStep.MAX_LOOKUP_KEY_COUNT : MAX_ROW_BY_ROW_COUNT)) {
             return filter.transformRows(rows, execution);
         }
         BitSet matched = join.findMatchedRows(rows, execution);
@@ -30,6 +30,13 @@ public record ExistsStep(Step.Filter filter, JoinStep join, boolean negated) imp
             matched.flip(0, rows.getRowCount());
         }
         return rows.selectRows(matched.stream().toArray(), matched.cardinality());
+    }
+
+    /** Returns whether a key is the first of a projection, which has any number of rows for a value and finds one of them at once. */
+    private boolean searchesProjection() {
+        return join.getRight() instanceof Pipeline right
+                && join.getRightKeys().stream()
+                        .anyMatch(key -> right.access().getProjections().coversScanByKey(right.inlineProjections(key)));
     }
 
     /** Returns the rows of {@code keyQuery}, or null unless computing them costs less than testing the rows of {@code outer}. */

@@ -105,9 +105,16 @@ final class PartialMeasures {
             }
             case Expression.Coalesce(var _, List<Expression> operands)
             when operands.size() == 2 -> deriveWithDefault(kind, operands.getFirst(), operands.getLast());
-            // Unlike a product of integers, that of numerics cannot overflow.
+            case Expression.Call(var function, List<Expression> terms)
+            when (function.name().equals("-") || function.name().equals("+"))
+                    && isExactNumber(value.type())
+                    && (terms.size() == 1 || value.type().kind() == TypeKind.NUMERIC) ->
+                deriveTerms(kind, function.name(), terms);
+            // Totals do not show whether a product of integers overflows for a row.
             case Expression.Call(var function, List<Expression> factors)
-            when function.name().equals("*") && value.type().kind() == TypeKind.NUMERIC -> {
+            when function.name().equals("*")
+                    && (value.type().kind() == TypeKind.NUMERIC
+                            || (isExactNumber(value.type()) && factors.stream().anyMatch(PartialMeasures::isSign))) -> {
                 Expression product = deriveProduct(kind, factors.getFirst(), factors.getLast());
                 yield product != null ? product : deriveProduct(kind, factors.getLast(), factors.getFirst());
             }
@@ -230,6 +237,36 @@ final class PartialMeasures {
                 new Expression.Coalesce(
                         measure.type(),
                         List.of(applyOperator("+", measure.type(), measure, defaults), measure, defaults)));
+    }
+
+    private static boolean isExactNumber(SqlType type) {
+        return ProjectionColumns.supportsMeasure("sum", type);
+    }
+
+    /** Returns whether {@code factor} is -1, 0, 1 or NULL. */
+    private static boolean isSign(Expression factor) {
+        return switch (LosslessCasts.stripCasts(factor)) {
+            case Expression.Constant constant ->
+                constant.value() == null || (constant.value() instanceof Long value && value >= -1 && value <= 1);
+            case Expression.Case choice ->
+                isSign(choice.otherwise()) && choice.whens().stream().allMatch(when -> isSign(when.result()));
+            default -> false;
+        };
+    }
+
+    /** Derives a negation, or the sum or difference of two terms that are never NULL. */
+    private @Nullable Expression deriveTerms(MeasureKind kind, String operator, List<Expression> terms) {
+        if (terms.size() == 1) {
+            return deriveProduct(
+                    kind, terms.getFirst(), new Expression.Constant(SqlType.BIGINT, operator.equals("-") ? -1L : 1L));
+        } else if (!terms.stream().map(LosslessCasts::stripCasts).allMatch(pipeline::isNotNull)) {
+            return null;
+        } else if (kind != MeasureKind.SUM) {
+            return kind == MeasureKind.COUNT ? new Expression.Column(rowCount) : null;
+        }
+        Expression left = deriveMeasure(kind, terms.getFirst());
+        Expression right = deriveMeasure(kind, terms.getLast());
+        return left == null || right == null ? null : applyOperator(operator, SqlType.NUMERIC, left, right);
     }
 
     private @Nullable Expression deriveProduct(MeasureKind kind, Expression value, Expression factor) {

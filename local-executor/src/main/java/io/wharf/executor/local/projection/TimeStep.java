@@ -20,7 +20,6 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -48,14 +47,21 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
             when symbol.type().kind() == TypeKind.DATE && pipeline.findDefinition(symbol) == null -> node;
             case Expression.IsNull(Expression value) -> value;
             case Expression.Comparison(var _, Expression left, Expression right) ->
-                isBound(right, pipeline) ? left : isBound(left, pipeline) ? right : null;
+                isBound(right, pipeline)
+                        ? removeTimeCast(left)
+                        : isBound(left, pipeline) ? removeTimeCast(right) : null;
             case Expression.Cast cast when cast.type().kind() == TypeKind.DATE -> cast.operand();
             case Expression.Call(var function, List<Expression> arguments) ->
                 switch (function.name()) {
-                    case "date_trunc", "date_bin", "date_part" -> findSoleVariable(arguments, 1);
-                    case "extract" -> isEpoch(node) ? null : findSoleVariable(arguments, 1);
+                    case "date_trunc", "date_bin" -> findSoleVariable(arguments, 1);
+                    case "extract", "date_part" -> isEpoch(node) ? null : findSoleVariable(arguments, 1);
                     case "to_char" -> isTimestamp(arguments.getFirst().type()) ? findSoleVariable(arguments, 0) : null;
-                    case "/" -> Vectors.isInteger(node.type()) ? findSoleVariable(arguments, 0) : null;
+                    case "/" ->
+                        !Vectors.isInteger(node.type())
+                                ? null
+                                : findEpochOperand(node) == null
+                                        ? findSoleVariable(arguments, 0)
+                                        : findEpochOperand(node);
                     case "floor" -> findEpochOperand(arguments.getFirst());
                     default -> null;
                 };
@@ -93,17 +99,32 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
 
     private static boolean isEpoch(Expression node) {
         return node instanceof Expression.Call(var function, List<Expression> arguments)
-                && function.name().equals("extract")
+                && (function.name().equals("extract") || function.name().equals("date_part"))
                 && arguments.getFirst() instanceof Expression.Constant(var _, String field)
                 && field.equalsIgnoreCase("epoch");
     }
 
-    /** Returns t if {@code quotient} is {@code extract(epoch FROM t) / seconds}. */
+    private static Expression removeNumberCast(Expression value) {
+        return value instanceof Expression.Cast cast && Vectors.isInteger(cast.type())
+                ? cast.operand()
+                : LosslessCasts.stripCasts(value);
+    }
+
+    /** Returns t if {@code value} is the time of day {@code t::time}, and otherwise {@code value}. */
+    private static Expression removeTimeCast(Expression value) {
+        return value instanceof Expression.Cast cast
+                        && cast.type().equals(SqlType.TIME)
+                        && isTimestamp(cast.operand().type())
+                ? cast.operand()
+                : value;
+    }
+
+    /** Returns t if {@code quotient} is {@code extract(epoch FROM t) / seconds}, perhaps with a cast of the dividend. */
     private static @Nullable Expression findEpochOperand(Expression quotient) {
         return quotient instanceof Expression.Call(var function, List<Expression> arguments)
                         && function.name().equals("/")
                         && isFixed(arguments.getLast())
-                        && LosslessCasts.stripCasts(arguments.getFirst()) instanceof Expression.Call epoch
+                        && removeNumberCast(arguments.getFirst()) instanceof Expression.Call epoch
                         && isEpoch(epoch)
                 ? epoch.arguments().getLast()
                 : null;
@@ -162,17 +183,24 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
     }
 
     private @Nullable LongUnaryOperator bindNode(Rows leftRows, Execution execution) {
+        ZoneId zone = isZoned(operand.type()) ? execution.getContext().session().getTimeZone() : ZoneOffset.UTC;
         if (node instanceof Expression.IsNull) {
             return _ -> UNBOUNDED;
         } else if (node instanceof Expression.Comparison(var operator, Expression left, Expression right)) {
             boolean isOperandLeft = isBound(right, pipeline);
-            return bindComparison(
+            LongUnaryOperator distances = bindComparison(
                     isOperandLeft ? operator : operator.reverseOperands(),
                     Evaluator.evaluateVector(isOperandLeft ? right : left, leftRows, execution));
+            return distances == null || left.type().kind() != TypeKind.TIME
+                    ? distances
+                    : ZoneDistances.convertToLocal(
+                            zone,
+                            time -> Math.min(
+                                    CalendarUnit.DAY.measureRemainder(time),
+                                    distances.applyAsLong(Math.floorMod(time, DateTimes.MICROS_PER_DAY))));
         } else if (operand.type().kind() == TypeKind.DATE) {
             return _ -> 1;
         }
-        ZoneId zone = isZoned(operand.type()) ? execution.getContext().session().getTimeZone() : ZoneOffset.UTC;
         if (!(node instanceof Expression.Call(var function, List<Expression> arguments))) {
             return ZoneDistances.convertToLocal(zone, CalendarUnit.DAY::measureRemainder);
         }
@@ -192,14 +220,14 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
                                 && argument.apply(2) instanceof Long origin
                         ? bindStride(measureInterval(stride), origin)
                         : null;
-            case "floor" ->
-                bindEpochQuotient(Evaluator.evaluateScalar(
-                        Expressions.getOperands(arguments.getFirst()).getLast(), execution));
+            case "floor" -> bindEpochQuotient(arguments.getFirst(), execution);
             // Integer division rounds toward zero.
             default ->
-                argument.apply(1) instanceof Long divisor && divisor > 0
-                        ? value -> value >= 0 ? divisor - value % divisor : 1 - value % divisor
-                        : null;
+                isRounded()
+                        ? bindEpochQuotient(node, execution)
+                        : argument.apply(1) instanceof Long divisor && divisor > 0
+                                ? value -> value >= 0 ? divisor - value % divisor : 1 - value % divisor
+                                : null;
         };
     }
 
@@ -242,21 +270,21 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
                 : time -> strideMicros - Math.floorMod(time - origin, strideMicros);
     }
 
-    /**
-     * The quotient has at least the dividend's 6 fractional digits and 16 significant ones, but is rounded. So a time just before the end
-     * of a bucket may belong to the next; see {@link #isRounded}.
-     */
-    private static @Nullable LongUnaryOperator bindEpochQuotient(@Nullable Object divisor) {
-        return divisor instanceof BigDecimal seconds
-                        && seconds.stripTrailingZeros().scale() <= 0
-                        && seconds.abs().doubleValue() <= Integer.MAX_VALUE
-                ? bindStride(seconds.longValue() * DateTimes.MICROS_PER_SECOND, 0)
+    /** The quotient is rounded, so a time next to the end of a bucket may belong to the other; see {@link #isRounded}. */
+    private static @Nullable LongUnaryOperator bindEpochQuotient(Expression quotient, Execution execution) {
+        List<Expression> arguments = Expressions.getOperands(quotient);
+        return Evaluator.evaluateScalar(arguments.getLast(), execution) instanceof Number seconds
+                        && seconds.doubleValue() == seconds.intValue()
+                ? bindStride(
+                        seconds.intValue() * DateTimes.MICROS_PER_SECOND,
+                        Vectors.isInteger(arguments.getFirst().type()) ? -DateTimes.MICROS_PER_SECOND / 2 : 0)
                 : null;
     }
 
     /** Returns whether the distances hold only if the result, which is monotonic, is equal at both ends of each interval. */
     boolean isRounded() {
-        return node instanceof Expression.Call call && call.function().name().equals("floor");
+        return node instanceof Expression.Call call
+                && (call.function().name().equals("floor") || findEpochOperand(node) != null);
     }
 
     /** Returns {@link #node} in terms of the time column. */
@@ -283,16 +311,13 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
         ZoneId zone = execution.getContext().session().getTimeZone();
         if (value instanceof Expression.Call(var function, List<Expression> arguments)) {
             if (!function.name().equals("timezone")) {
-                if (!(Evaluator.evaluateScalar(arguments.getLast(), execution) instanceof Interval interval)
-                        || interval.months() != 0
-                        || (interval.days() != 0
-                                && isZoned(value.type())
-                                && !zone.getRules().isFixedOffset())
-                        || !TimeIntervals.isOrdinary(measureInterval(interval))) {
-                    return null;
-                }
-                long shift = function.name().equals("+") ? measureInterval(interval) : -measureInterval(interval);
-                return time -> distances.applyAsLong(time + shift);
+                return Evaluator.evaluateScalar(arguments.getLast(), execution) instanceof Interval interval
+                        ? ZoneDistances.addInterval(
+                                interval,
+                                function.name().equals("+") ? 1 : -1,
+                                isZoned(value.type()) ? zone : ZoneOffset.UTC,
+                                distances)
+                        : null;
             }
             zone = findZone(Evaluator.evaluateScalar(arguments.getFirst(), execution), execution);
         }

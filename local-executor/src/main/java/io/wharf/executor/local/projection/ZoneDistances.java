@@ -1,10 +1,14 @@
 package io.wharf.executor.local.projection;
 
 import io.wharf.data.DateTimes;
+import io.wharf.data.Interval;
+import io.wharf.sql.function.CalendarUnit;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the distances of {@link TimeStep#bindDistances} through a conversion between UTC and local time. Between two transitions of
@@ -13,6 +17,8 @@ import java.util.function.LongUnaryOperator;
 final class ZoneDistances {
     /** More than any offset from UTC. */
     private static final long OFFSET_MARGIN_MICROS = 2 * DateTimes.MICROS_PER_DAY;
+
+    private static final int MAX_INTERVAL_DAYS = 36_525;
 
     private ZoneDistances() {}
 
@@ -40,6 +46,39 @@ final class ZoneDistances {
             }
             return distance;
         };
+    }
+
+    /**
+     * Returns the distances for a time, given {@code sumDistances} for its sum with {@code sign} times {@code interval}. Months and then
+     * days move the local date. Returns null for an interval of over a century.
+     */
+    static @Nullable LongUnaryOperator addInterval(
+            Interval interval, int sign, ZoneId zone, LongUnaryOperator sumDistances) {
+        if (Math.abs(31.0 * interval.months())
+                        + Math.abs((double) interval.days())
+                        + Math.abs((double) interval.microseconds() / DateTimes.MICROS_PER_DAY)
+                > MAX_INTERVAL_DAYS) {
+            return null;
+        }
+        LongUnaryOperator distances = time -> sumDistances.applyAsLong(time + sign * interval.microseconds());
+        if (interval.days() != 0) {
+            LongUnaryOperator localDistances = convertToUtc(zone, distances);
+            distances = convertToLocal(
+                    zone, time -> localDistances.applyAsLong(time + sign * DateTimes.MICROS_PER_DAY * interval.days()));
+        }
+        if (interval.months() != 0) {
+            LongUnaryOperator localDistances = convertToUtc(zone, distances);
+            distances = convertToLocal(zone, time -> {
+                long day = Math.floorDiv(time, DateTimes.MICROS_PER_DAY);
+                long movedDay = LocalDate.ofEpochDay(day)
+                        .plusMonths((long) sign * interval.months())
+                        .toEpochDay();
+                return Math.min(
+                        CalendarUnit.DAY.measureRemainder(time),
+                        localDistances.applyAsLong(time + (movedDay - day) * DateTimes.MICROS_PER_DAY));
+            });
+        }
+        return distances;
     }
 
     private static Instant convertToInstant(long time) {

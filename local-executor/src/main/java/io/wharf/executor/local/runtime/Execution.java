@@ -188,6 +188,12 @@ public final class Execution {
         }
     }
 
+    public void recordFallback(FallbackException fallback) {
+        if (budget.projectionNotes != null) {
+            budget.projectionNotes.setFallbackReason(String.valueOf(fallback.getMessage()));
+        }
+    }
+
     public void recordProjectionRefusal(String name, String reason) {
         if (budget.projectionNotes != null) {
             budget.projectionNotes.addRefusal(name, reason);

@@ -11,6 +11,11 @@ import java.util.TreeSet;
 public final class ProjectionNotes {
     private final Map<String, Set<String>> sourcesByName = new TreeMap<>();
     private final Map<String, String> refusalsByName = new TreeMap<>();
+    private String fallbackReason = "its columns were evicted";
+
+    void setFallbackReason(String reason) {
+        fallbackReason = reason;
+    }
 
     void addUse(String name, String source) {
         sourcesByName.computeIfAbsent(name, _ -> new TreeSet<>()).add(source);
@@ -35,6 +40,7 @@ public final class ProjectionNotes {
                 .keySet()
                 .forEach(
                         name -> lines.add(formatRefusal(name, "another part of the query needs the general executor")));
+        lines.add("The local executor is not used: " + fallbackReason);
         return lines;
     }
 

@@ -10,6 +10,7 @@ import io.wharf.executor.local.runtime.Rows;
 import io.wharf.sql.binder.BoundIndex;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.projection.ProjectionLayout;
@@ -242,6 +243,15 @@ public final class ProjectionScans {
             }
         }
         return true;
+    }
+
+    /** Returns whether all needed columns are in a projection without a predicate, whose first prefix column is {@code key}. */
+    public boolean coversScanByKey(Expression key) {
+        return scans.stream()
+                .anyMatch(projection -> projection.getShape().prefixColumnCount() > 0
+                        && !projection.isPartial()
+                        && projection.getEntries().keys().getFirst().equals(LosslessCasts.stripCasts(key))
+                        && projection.getSymbols().containsAll(liveSymbols));
     }
 
     /** {@code symbol} is one of the scan's. */
