@@ -3,6 +3,7 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.table.state.StoredFile;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -112,6 +113,33 @@ class KeyJoinTest extends EngineTestBase {
         assertThat(remote.queryValue("SELECT count(*) FROM t WHERE n = -1")).isEqualTo("70");
         try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
             assertThat(ProjectionContents.assertEqualToScans(pin.getState())).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void vacuumFullAddsSlotsToTheFilesThatPrecedeThePrimaryKey() {
+        local.execute("CREATE TABLE t AS SELECT 2 * n AS k, md5(n::text) AS label FROM generate_series(1, 40000) n");
+        local.execute("ALTER TABLE t ADD PRIMARY KEY (k)");
+        assertThat(listFiles()).singleElement().matches(file -> !file.hasRowSlots() && !file.hasKeySlots());
+
+        local.execute("VACUUM FULL t");
+
+        List<StoredFile> files = listFiles();
+        assertThat(files).singleElement().matches(file -> file.hasRowSlots() && file.hasKeySlots());
+        assertThat(remote.queryValue("SELECT label = md5('7') FROM t WHERE k = 14"))
+                .isEqualTo("true");
+        local.execute("VACUUM FULL t");
+        assertThat(listFiles().getFirst().getObjectKey())
+                .isEqualTo(files.getFirst().getObjectKey());
+    }
+
+    private List<StoredFile> listFiles() {
+        try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
+            return pin.getState().getCatalog().getRelations().stream()
+                    .filter(relation -> relation.name().equals("t"))
+                    .flatMap(relation -> pin.getState().getTable(relation.id()).getSegments().stream())
+                    .map(segment -> (StoredFile) segment.data())
+                    .toList();
         }
     }
 

@@ -28,6 +28,7 @@ import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.deletes.StoredSetCache;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.KeyCache;
+import io.wharf.table.index.PrimaryKeyRuns;
 import io.wharf.table.key.SharedKeyFilters;
 import io.wharf.table.page.PageReader;
 import io.wharf.table.partial.BaseRowReader;
@@ -37,6 +38,7 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DeleteFile;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
 import io.wharf.table.write.UploadListener;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -252,10 +254,12 @@ public final class TableStorage implements AutoCloseable {
                 StoredFile::warmKeyIndex);
     }
 
-    /** Prefetches the key indexes of {@code table} that a lookup cannot rule out by their key ranges. */
+    /** Prefetches the key indexes of {@code table} that a lookup cannot rule out by their key ranges, nor replace by key slots. */
     public void prefetchSparseKeyIndexes(TableSnapshot table) {
+        boolean searchesSlots = PrimaryKeyRuns.exceedsCache(this, (TableState) table);
         List<DataFile> files = NewestFiles.listFiles(table).stream()
-                .filter(file -> !((StoredFile) file).hasDenseKeys())
+                .filter(file ->
+                        !((StoredFile) file).hasDenseKeys() && !(searchesSlots && ((StoredFile) file).hasKeySlots()))
                 .toList();
         // Uploads share the transfer workers, and must not queue behind the whole table.
         Lists.partition(files, TRANSFER_THREAD_COUNT).forEach(this::prefetchKeyIndexes);

@@ -16,8 +16,10 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.partial.BaseUsage;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.FileSlots;
 import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.Set;
@@ -222,14 +224,16 @@ final class TableVacuum {
 
     /** A file whose writer started at {@code sealVersion} or later has only rows and columns that were live then. */
     private static Predicate<Segment> createSegmentFilter(TableSnapshot table, long sealVersion) {
-        boolean hasDroppedColumns =
-                !table.getDefinition().listDroppedColumnIds().isEmpty();
+        TableDefinition definition = table.getDefinition();
+        boolean hasDroppedColumns = !definition.listDroppedColumnIds().isEmpty();
         Set<Long> sealedChunkIds = table.getTail().stream()
                 .filter(chunk -> ((MemoryRows) chunk.data()).isSealed())
                 .map(chunk -> chunk.data().getFirstRowId())
                 .collect(Collectors.toSet());
-        return segment -> segment.data() instanceof DataFile file
-                ? (hasDroppedColumns || segment.deletions().getDeletedCount() > 0)
+        return segment -> segment.data() instanceof StoredFile file
+                ? (hasDroppedColumns
+                                || segment.deletions().getDeletedCount() > 0
+                                || FileSlots.lacksSlots(file, definition))
                         && isOlder(file.getObjectKey(), sealVersion)
                 : sealedChunkIds.contains(segment.data().getFirstRowId());
     }

@@ -41,7 +41,7 @@ public final class PrimaryKeyRuns {
     }
 
     /** Returns whether the key indexes of all files would take too much of the cache to be mapped. */
-    static boolean exceedsCache(TableStorage storage, TableState table) {
+    public static boolean exceedsCache(TableStorage storage, TableState table) {
         return exceedsCache(storage, table, 1);
     }
 

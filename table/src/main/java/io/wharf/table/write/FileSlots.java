@@ -2,6 +2,7 @@ package io.wharf.table.write;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.CountingOutputStream;
+import io.wharf.common.FormatFeature;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
@@ -13,6 +14,7 @@ import io.wharf.table.slot.KeySlotEncoder;
 import io.wharf.table.slot.RowSlotEncoder;
 import io.wharf.table.slot.SlotArrays;
 import io.wharf.table.slot.SlotContents;
+import io.wharf.table.state.StoredFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Encodes the key slots and the row slots of a new data file. */
-final class FileSlots {
+public final class FileSlots {
     /** With the default limit of rows in a file, one gets row slots from 1 MB of values. A smaller one is read whole, or soon merged. */
     private static final int MIN_BYTES_PER_FILE_ROW = 1;
 
@@ -38,17 +40,32 @@ final class FileSlots {
 
     private FileSlots() {}
 
+    /** Returns whether a rewrite would give {@code file} slots that it lacks, because it is older than the format, the key or the indexes. */
+    public static boolean lacksSlots(StoredFile file, TableDefinition table) {
+        TableStorage storage = file.getStorage();
+        return storage.getClusterFormat().allowsFeature(FormatFeature.ROW_SLOTS)
+                && ((!table.primaryKey().isEmpty() && !file.hasKeySlots())
+                        || (!file.hasRowSlots()
+                                && needsRowSlots(
+                                        storage,
+                                        table,
+                                        (long) Integer.BYTES * file.countColumns() * file.getRowCount())));
+    }
+
+    /** Only a table with a key or an index has lookups. */
+    private static boolean needsRowSlots(TableStorage storage, TableDefinition table, long valueBytes) {
+        return !(table.primaryKey().isEmpty() && table.indexes().isEmpty())
+                && valueBytes >= (long) storage.getOptions().fileRowCount() * MIN_BYTES_PER_FILE_ROW;
+    }
+
     static CompletableFuture<SlotWriter> startEncoding(
             TableStorage storage, TableDefinition table, FileContent content, Workers workers) {
         CompletableFuture<SlotWriter> keySlots = table.primaryKey().isEmpty()
                 ? CompletableFuture.completedFuture(SlotWriter.NONE)
                 : workers.submitStep(() -> encodeKeySlots(table, content));
-        // Only a table with a key or an index has lookups.
-        boolean needsRowSlots = !(table.primaryKey().isEmpty()
-                        && table.indexes().isEmpty())
-                && content.batches().stream().mapToLong(RowBatch::getSizeBytes).sum()
-                        >= (long) storage.getOptions().fileRowCount() * MIN_BYTES_PER_FILE_ROW;
-        return !needsRowSlots
+        long valueBytes =
+                content.batches().stream().mapToLong(RowBatch::getSizeBytes).sum();
+        return !needsRowSlots(storage, table, valueBytes)
                 ? keySlots
                 : keySlots.thenCombine(startRowSlots(content, workers), (keys, rows) -> (output, descriptor) -> {
                     keys.writeSlots(output, descriptor);
