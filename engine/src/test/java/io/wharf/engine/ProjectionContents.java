@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.protobuf.ByteString;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
@@ -17,6 +18,7 @@ import io.wharf.table.state.TableState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares projections with scans, without a query plan. */
 final class ProjectionContents {
@@ -64,6 +66,13 @@ final class ProjectionContents {
     }
 
     private static void addRows(RowBatch batch, Multiset<List<Object>> output) {
-        IntStream.range(0, batch.rowCount()).forEach(index -> output.add(batch.getRow(index)));
+        IntStream.range(0, batch.rowCount())
+                .forEach(index -> output.add(batch.getRow(index).stream()
+                        .map(ProjectionContents::wrapBytes)
+                        .toList()));
+    }
+
+    private static @Nullable Object wrapBytes(@Nullable Object value) {
+        return value instanceof byte[] bytes ? ByteString.copyFrom(bytes) : value;
     }
 }

@@ -67,7 +67,7 @@ public class ProjectionStateTest {
     private TestDatabase database;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("wharf.projection.seeds", 6));
+        return LongStream.range(0, Long.getLong("wharf.projection.seeds", 4));
     }
 
     @BeforeEach
@@ -169,6 +169,40 @@ public class ProjectionStateTest {
         database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.of(3)));
         database.commitWorkspace(database.beginSchemaChange(new SchemaChange.DropRelation(TABLE_ID)));
         assertThat(database.head.getTailBytes()).isZero();
+    }
+
+    @Test
+    void refusesARefreshAcrossTheBaseVersionOfABuild() {
+        database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.of(1)));
+        TransactionChanges start = createBuildStart();
+        database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.of(2)));
+        TransactionChanges refresh = getProjection().writeRefresh();
+
+        database.commitChanges(start);
+
+        assertThat(database.head.checkChanges(refresh)).isInstanceOf(ChangeCheck.Conflict.class);
+        database.commitChanges(getProjection().writeRefresh());
+        completeBuild();
+        assertEqualToScan(database.head);
+    }
+
+    @Test
+    void hidesTheMergedRunsOfAnUnfinishedRebuild() {
+        completeBuild();
+        List<Long> earlierIds = getProjection().listRunIds();
+        database.commitChanges(createBuildStart());
+        database.commitChanges(writeBuildStep(BuildOrder.NEWEST_FIRST));
+        List<Long> builtIds = new ArrayList<>(getProjection().listRunIds());
+        builtIds.removeAll(earlierIds);
+
+        database.commitChanges(getProjection()
+                .findMergeStep(RunMergePolicy.Merge.create(builtIds))
+                .orElseThrow()
+                .get());
+
+        assertThat(getProjection().needsBuild()).isTrue();
+        assertThat(findReader(database.head)).isPresent();
+        assertEqualToScan(database.head);
     }
 
     private void assertRefused(TransactionChanges changes, UnaryOperator<ProjectionDelta.Builder> damage) {

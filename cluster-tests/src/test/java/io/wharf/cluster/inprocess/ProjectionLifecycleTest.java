@@ -8,7 +8,6 @@ import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.maintenance.MaintenanceService;
 import io.wharf.maintenance.backup.BackupRestorer;
 import io.wharf.maintenance.backup.BackupWriter;
@@ -20,15 +19,11 @@ import io.wharf.store.ObjectStore;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.projection.ProjectionLayout;
-import io.wharf.table.projection.ProjectionReader;
 import io.wharf.table.projection.state.ProjectionAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -255,22 +250,10 @@ class ProjectionLifecycleTest extends InProcessCluster {
 
     private static void assertEqualToScan(CounterTable table) {
         try (PinnedSnapshot pin = table.database.acquireSnapshot(0, true)) {
-            TableSnapshot snapshot = pin.getState().getTable(CounterTable.TABLE_ID);
-            Optional<ProjectionReader> reader =
-                    ProjectionAccess.findReader(pin.getState(), snapshot, getLayout(snapshot));
-            ProjectionReader.Selection all = new ProjectionReader.Selection(
-                    new RowBatch(List.of(), 1), new long[] {Long.MIN_VALUE, Long.MAX_VALUE}, true);
-            List<Map.Entry<Object, Object>> entries = new ArrayList<>();
-            for (RowBatch batch : reader.orElseThrow()
-                    .readRows(all, List.of(1, 0), ProjectionReader.TimeOrder.UNORDERED, null)
-                    .readAllBatches()) {
-                IntStream.range(0, batch.rowCount())
-                        .mapToObj(batch::getRow)
-                        .forEach(row -> entries.add(Map.entry(row.get(0), row.get(1))));
-            }
-            Map<Long, Long> expected = table.readCounters(pin);
-            assertThat(entries).hasSize(expected.size());
-            assertThat(Map.ofEntries(entries.toArray(Map.Entry<?, ?>[]::new)).equals(expected))
+            assertThat(CounterProjection.readCounters(pin.getState())
+                            .orElseThrow()
+                            .equals(table.readCounters(pin)))
+                    .as("the projection equals its table")
                     .isTrue();
         }
     }

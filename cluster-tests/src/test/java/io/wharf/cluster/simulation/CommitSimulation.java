@@ -59,7 +59,7 @@ public final class CommitSimulation {
     private final double storeFaultProbability;
     private final PlantedBug bug;
 
-    /** Holds for negative seeds. */
+    /** Holds for negative seeds, whose tables also get a projection. */
     final boolean writesPartialRows;
 
     CommitSimulation(long seed, PlantedBug bug, Path directory) {

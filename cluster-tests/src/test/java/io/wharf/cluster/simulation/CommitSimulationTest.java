@@ -35,7 +35,7 @@ class CommitSimulationTest {
     }
 
     @Test
-    void keepsEveryPromiseWithPartialRows() throws ReflectiveOperationException {
+    void keepsEveryPromiseWithPartialRowsAndProjections() throws ReflectiveOperationException {
         for (long seed = -1; seed >= -SEED_COUNT / 3; seed--) {
             runSeed(LOADER, seed, PlantedBug.NONE);
         }

@@ -135,6 +135,7 @@ final class SimulatedNode {
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::restoreTable);
         if (simulation.writesPartialRows) {
             repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::updateWithoutChange);
+            repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::maintainProjection);
         }
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, _ -> collector.collectGarbage());
     }

@@ -3,14 +3,18 @@ package io.wharf.cluster.simulation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.cluster.harness.Refusals;
+import io.wharf.cluster.inprocess.CounterProjection;
 import io.wharf.cluster.inprocess.CounterTable;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.ProjectionBuilder;
 import io.wharf.commit.Rebaser;
 import io.wharf.commit.TransactionOutcome;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.StoreUnavailableException;
+import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.StoredFile;
@@ -24,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /** The clients and the maintenance of one compute process. Each method is one operation, and blocks. */
 final class Workload {
@@ -152,9 +158,16 @@ final class Workload {
             if (scheduler.drawFault(0.3)) {
                 scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
             }
+            Map<Long, Long> rows = counters.readCounters(snapshot);
             simulation
                     .getHistory(counters.database.getId())
-                    .recordSnapshot(snapshot.getState().getVersion(), counters.readCounters(snapshot));
+                    .recordSnapshot(snapshot.getState().getVersion(), rows);
+            if (!CounterProjection.readCounters(snapshot.getState())
+                    .orElse(rows)
+                    .equals(rows)) {
+                throw new AssertionError("the projection differs from its table at version "
+                        + snapshot.getState().getVersion());
+            }
         }
     }
 
@@ -215,6 +228,41 @@ final class Workload {
                     scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
                 }
                 counters.database.commitMaintenance(fold);
+            }
+        }
+    }
+
+    /** Creates the projection, or refreshes, merges or builds it. A step may commit long after it was computed. */
+    void maintainProjection(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        ToLongFunction<Supplier<TransactionChanges>> committer = step -> {
+            TransactionChanges changes = step.get();
+            if (scheduler.drawFault(0.3)) {
+                scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
+            }
+            return counters.database.commitMaintenance(changes);
+        };
+        try (PinnedSnapshot snapshot = counters.acquireSnapshot()) {
+            List<ProjectionMaintenance> projections =
+                    ProjectionMaintenance.listProjections(snapshot.getState(), CounterTable.TABLE_ID);
+            if (projections.isEmpty()) {
+                counters.database.commitTransaction(
+                        CounterProjection.stageCreation(snapshot.getState()), Workspace::rebase);
+                return;
+            }
+            ProjectionMaintenance projection = projections.getFirst();
+            try (ProjectionBuilder builder = new ProjectionBuilder(
+                    counters.database,
+                    CounterTable.TABLE_ID,
+                    projection.getLayoutId(),
+                    scheduler.drawElement(List.of(IndexMaintenance.BuildOrder.values())),
+                    committer)) {
+                var _ = switch (scheduler.random.nextInt(5)) {
+                    case 0, 1 -> committer.applyAsLong(projection::writeRefresh) > 0;
+                    case 2 -> builder.advanceMerge(1);
+                    case 3 -> builder.advanceBuild();
+                    default -> builder.tryStartBuild() && builder.advanceBuild() && builder.advanceBuild();
+                };
             }
         }
     }
