@@ -79,6 +79,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Windows whose cost does not grow with their rows](window-summaries.md)
 - [The cost of keeping summaries current](summary-update-costs.md)
 - [Sharing summaries among thousands of statements](rollups.md)
+- [Matching queries to projections](projection-matching.md)
 - [One planner and one Parquet writer](physical-planner.md)
 
 ## General executor

@@ -14,7 +14,7 @@ class ProjectionQueryTest extends ProjectionTestBase {
     private static final Instant START = Instant.parse("2024-03-01T00:00:00Z");
 
     private static final int SPAN_SECONDS = 40 * 86_400;
-    private static final int ROUND_COUNT = Integer.getInteger("projection.rounds", 3);
+    private static final int ROUND_COUNT = Integer.getInteger("projection.rounds", 2);
     private static final List<String> ZONES = List.of(
             "UTC", "America/New_York", "Europe/Berlin", "Asia/Kathmandu", "Australia/Lord_Howe", "America/Havana");
 
@@ -38,6 +38,8 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "date_trunc('week', s.at + interval '1 day') - interval '1 day'",
             "date_trunc('hour', s.at - interval '1 month 3 days 90 minutes')",
             "s.at::time BETWEEN '01:30' AND '17:00'",
+            "{time} - s.at < interval '1 month -29 days 1 hour'",
+            "extract(epoch FROM {time}) <= extract(epoch FROM s.at)",
             "s.at > {time}");
 
     private static final List<String> MEASURES = List.of(

@@ -9,6 +9,7 @@ import io.wharf.executor.local.scan.ProjectionScans;
 import io.wharf.executor.local.scan.ProjectionSelection;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.projection.ProjectionReader.TimeOrder;
 import java.util.ArrayList;
@@ -70,7 +71,8 @@ public final class ProjectionAggregate implements Operator {
             return tableAggregate;
         }
         Operator operator = tableAggregate;
-        for (TotalsJoin join : TotalsJoin.listJoins(input)) {
+        // The left side of a join runs again if no totals apply.
+        for (TotalsJoin join : Plans.isVolatile(plan) ? List.<TotalsJoin>of() : TotalsJoin.listJoins(input)) {
             operator = JoinedAggregate.compileAggregate(plan, join, operator);
         }
         return input instanceof Pipeline pipeline

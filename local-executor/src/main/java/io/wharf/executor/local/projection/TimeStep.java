@@ -9,6 +9,7 @@ import io.wharf.data.TypeKind;
 import io.wharf.data.ZoneReference;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
+import io.wharf.data.vector.VectorBuilder;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Rows;
@@ -20,6 +21,8 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Symbol;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -48,8 +51,8 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
             case Expression.IsNull(Expression value) -> value;
             case Expression.Comparison(var _, Expression left, Expression right) ->
                 isBound(right, pipeline)
-                        ? removeTimeCast(left)
-                        : isBound(left, pipeline) ? removeTimeCast(right) : null;
+                        ? findComparedTime(left)
+                        : isBound(left, pipeline) ? findComparedTime(right) : null;
             case Expression.Cast cast when cast.type().kind() == TypeKind.DATE -> cast.operand();
             case Expression.Call(var function, List<Expression> arguments) ->
                 switch (function.name()) {
@@ -110,13 +113,28 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
                 : LosslessCasts.stripCasts(value);
     }
 
-    /** Returns t if {@code value} is the time of day {@code t::time}, and otherwise {@code value}. */
-    private static Expression removeTimeCast(Expression value) {
-        return value instanceof Expression.Cast cast
-                        && cast.type().equals(SqlType.TIME)
-                        && isTimestamp(cast.operand().type())
-                ? cast.operand()
+    /** Returns t if {@code value} is {@code t::time}, its age or its epoch, and otherwise {@code value}. */
+    private static Expression findComparedTime(Expression value) {
+        boolean isTimeOfDay = value instanceof Expression.Cast cast
+                && cast.type().equals(SqlType.TIME)
+                && isTimestamp(cast.operand().type());
+        return isTimeOfDay || isAge(value) || isExactEpoch(value)
+                ? Expressions.getOperands(value).getLast()
                 : value;
+    }
+
+    /** Returns whether {@code value} is like {@code now() - t}. */
+    private static boolean isAge(Expression value) {
+        return value instanceof Expression.Call(var function, List<Expression> arguments)
+                && function.name().equals("-")
+                && isTimestamp(arguments.getLast().type())
+                && isFixed(arguments.getFirst());
+    }
+
+    private static boolean isExactEpoch(Expression value) {
+        return isEpoch(value)
+                && value.type().kind() == TypeKind.NUMERIC
+                && isTimestamp(Expressions.getOperands(value).getLast().type());
     }
 
     /** Returns t if {@code quotient} is {@code extract(epoch FROM t) / seconds}, perhaps with a cast of the dividend. */
@@ -188,9 +206,12 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
             return _ -> UNBOUNDED;
         } else if (node instanceof Expression.Comparison(var operator, Expression left, Expression right)) {
             boolean isOperandLeft = isBound(right, pipeline);
-            LongUnaryOperator distances = bindComparison(
-                    isOperandLeft ? operator : operator.reverseOperands(),
-                    Evaluator.evaluateVector(isOperandLeft ? right : left, leftRows, execution));
+            Expression compared = isOperandLeft ? left : right;
+            ColumnVector bounds = Evaluator.evaluateVector(isOperandLeft ? right : left, leftRows, execution);
+            if (isAge(compared) || isExactEpoch(compared)) {
+                return bindComparison(ComparisonOperator.EQUAL, convertToTimes(compared, bounds, execution));
+            }
+            LongUnaryOperator distances = bindComparison(isOperandLeft ? operator : operator.reverseOperands(), bounds);
             return distances == null || left.type().kind() != TypeKind.TIME
                     ? distances
                     : ZoneDistances.convertToLocal(
@@ -231,7 +252,35 @@ record TimeStep(Expression node, Expression operand, EntryPipeline pipeline) {
         };
     }
 
-    private static @Nullable LongUnaryOperator bindComparison(ComparisonOperator operator, ColumnVector bounds) {
+    /** Returns the last time at which the age or epoch {@code compared} has not passed each of {@code bounds}, or null if one is remote. */
+    private static @Nullable ColumnVector convertToTimes(
+            Expression compared, ColumnVector bounds, Execution execution) {
+        Object end = isAge(compared)
+                ? Evaluator.evaluateScalar(Expressions.getOperands(compared).getFirst(), execution)
+                : null;
+        VectorBuilder times = new VectorBuilder(SqlType.BIGINT, bounds.size());
+        for (int index = 0; index < bounds.size(); index++) {
+            // Intervals compare with months of 30 days.
+            BigDecimal time = switch (bounds.getValue(index)) {
+                case Interval age
+                when end instanceof Long endTime ->
+                    BigDecimal.valueOf(endTime)
+                            .subtract(BigDecimal.valueOf(age.microseconds()))
+                            .subtract(BigDecimal.valueOf(30L * age.months() + age.days())
+                                    .multiply(BigDecimal.valueOf(DateTimes.MICROS_PER_DAY)));
+                case BigDecimal seconds -> seconds.movePointRight(6);
+                case null, default -> null;
+            };
+            if (time == null || !TimeIntervals.isOrdinary((long) time.doubleValue())) {
+                return null;
+            }
+            times.appendLong(time.setScale(0, RoundingMode.FLOOR).longValueExact());
+        }
+        return times.build();
+    }
+
+    private static @Nullable LongUnaryOperator bindComparison(
+            ComparisonOperator operator, @Nullable ColumnVector bounds) {
         if (!(bounds instanceof LongVector values)) {
             return null;
         }
