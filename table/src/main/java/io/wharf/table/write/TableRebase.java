@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import java.util.ArrayList;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
@@ -81,13 +82,14 @@ final class TableRebase {
         boolean hasOtherKey = !ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), newer.getKeyColumns());
         List<TableSegment> changedSegments = newer.getTree().subtractTree(older.getTree());
         prefetchMasks(tree, changedSegments);
+List<TableSegment> replacements = new ArrayList<>();
         for (TableSegment committed : changedSegments) {
             TableSegment own = tree.findSegment(committed.getFirstRowId());
             TableSegment indexed = hasOtherKey
                     ? committed.withRows(committed.getRows().withKeyColumns(view.getKeyColumns()))
                     : committed;
-            tree = tree.putSegment(own == null ? indexed : indexed.withMask(mergeMasks(own, committed)));
-        }
+            if (own == null) { tree = tree.putSegment(indexed); } else { replacements.add(indexed.withMask(mergeMasks(own, committed))); } }
+tree = tree.replaceSegments(replacements);
 
         TableState merged = view.withTree(tree)
                 .withIndexes(view.getIndexes().rebaseOnto(newer.getIndexes()))

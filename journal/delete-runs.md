@@ -1,0 +1,137 @@
+# Deletion masks and id sets in storage
+
+## Problem
+
+Every node kept two things for each file of a table in its heap and in its checkpoints. An id set with any gap took 20 bytes for 64 ids, and a
+mask 512 bytes for each 4,096 rows with any delete. With updates of new and old rows that was 0.44 bytes a row. An owner with a heap of 192 MiB
+refused writes after 162 million rows; in proportion, 32 GiB last 6.4 days at 50,000 rows/s. The benchmark of a million files had neither gaps nor deletes.
+
+A bulk write's deletes were one id set that every node decoded. Deleting 5% of 1.28 billion rows ended the owner, a follower and the maintenance
+node, and 2^31 rows overflowed an `int`. One changed mask also rewrote a checkpoint chunk of 128 files.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Compressed bitmaps in the heap | A nightly `MERGE` deletes a tenth of the rows, whose entropy is 59 KB a file. The heap lasts three weeks |
+| Table-wide sorted runs of deleted ids ("delete runs") | The first plan, and the name of this file and of the format feature. Not built; see below |
+| One mask object for each file, replaced at every change | 1,000 scattered deletes a second rewrite 1,000 objects of 95 KB |
+| **Layers of positions for each file, packed into shared objects, and recent positions in the heap** | Chosen |
+
+Runs have the cheapest writes, about 10 bytes a delete. They lost on paper for these reasons:
+
+| | Runs of ids | Layers of positions |
+|---|---|---|
+| An uncached liveness test by address | A page of the id set, then a page of each of about 8 runs: two round trips | A page of each layer, one or two: one round trip |
+| Live count of a file | Must be kept for each file anyway, so each fold still changes every file that it touches | The sum of the layers' sizes |
+| A `Segment` | Needs the table's run list, which every merge changes. Either all segments change, or about 35 classes that pass segments around need the table | Self-contained, and keeps its identity while it is unchanged |
+| Clones, parts of distributed queries | An id offset for each run; all runs travel | The handles travel with the descriptor |
+| A compaction or a dropped file | Leaves dead ids until a merge finds them | Its layers become garbage |
+| Writes for one scattered delete | 10 bytes, times the merges | 20 to 600 bytes; see [folds](#folds) |
+
+## Design
+
+A mask is recent positions plus layers, all pairwise disjoint. Disjointness does most of the work. The count is a sum. A difference of two masks
+skips their common layers, so summaries and catch-up read only what a commit has added. The owner can mark a row without reading a layer.
+
+A catch-up restores a few rows after its layer was uploaded, and cannot upload again within a reservation of 50 ms. So a layer has a small
+set of excluded positions. A first idea, one restored set for the whole mask, broke disjointness as soon as another writer deleted such a row.
+
+### Validation
+
+The writer compares its deletes with the whole masks at its change count. Each layer records a change count at which all of its positions were deleted.
+
+| Rule | The writer validates again, or conflicts, if | First failing seed without it |
+|---|---|---|
+@RULES@
+
+These are the seeds of `ModelTest`, with each rule removed by hand. The test evicts all pages before each check, and a page read inside a check or
+an application throws, also in production. Its first version found only some of these mutations: its transactions were so large that another rule
+nearly always asked for a rebase too. It now also races single deletes with folds, rewrites and takeovers. The cluster simulation has folds beside its pauses, kills and lost replies.
+A partial row's base is an address if its file has stored ids; the rule that this must not have changed has no mutation, since only the simulation has partial rows.
+
+- A fold's layer has the change count of its snapshot, not of its commit. So writers in flight, who are newer than that, are not sent back.
+- A file's identity is its first id, last id and row count. Ranges are disjoint and rewrites only remove ids, so these determine the id set, in 15 bytes instead of an object key.
+- Rows travel by id wherever the ids are in the heap, so that flushes and compactions of hot files conflict with nothing, as before. An update of an old row never reads the id set.
+- A small bulk write stays valid beside deletes of other rows, as before, because the owner loads its layers outside the loop. Above 3% of the owner's heap it needs a reservation.
+  With 391 million deletes in 4,300 files, a round takes 13 to 19 ms of CPU to rebase over 200 deletes and 8 to 13 ms to encode 1.2 MB. The owner needs 5 to 14 ms. **That is near the 50 ms, and grows with the files.**
+
+### Folds
+
+Sets stay in the heap up to a budget, so small tables behave as before. Above it, maintenance folds the files with large sets, or else sweeps over consecutive files,
+which share checkpoint chunks. A fold of n positions rewrites the file's second layer, of size d. It merges that into the first, of size b, when d² ≥ b n.
+For b = 100,000 that writes about 600 bytes a delete if n is 1, and 20 if n is 1,000. These two are computed, not measured.
+
+Recent positions of files with few of them are a separate checkpoint chunk of addresses: 5,000 scattered deletes in 2,200 files write under 25 KB (`StoredMaskTest`).
+That chunk is rewritten whole, so a checkpoint of a changing table costs up to about a fifth of the budget, however large the table is.
+
+### Encodings
+
+Bytes for a file of a million rows:
+
+| Deleted, or missing ids | Stored mask | Stored id set | Recent positions in the heap | Former mask; id set |
+|---|---|---|---|---|
+| 0.1% | 1,929 | 3,006 | 15,600 | 127,000; 313,000 |
+| 2% | 21,430 | 40,455 | 131,000 | 130,000; 313,000 |
+| 10% | 95,198 | 125,112 | 131,000 | 130,000; 313,000 |
+
+A Rice code would reach about 60,000 at 10%. It was not tried: masks are 0.3% of a file.
+
+The recent positions needed a compact form, or the budget would hold only 20,000 scattered deletes. **The first one was too slow.** It compressed every page and
+the page table with bit counts, without branches. Dense pages and tables are now plain arrays again. CPU time for 20 masks, best of 25, on a busy machine:
+
+| | Former | Always compressed | Now | Now, with a layer of 10% |
+|---|---|---|---|---|
+| Random test, 0.1% deleted | 1.5 to 1.7 ns | 4.6 ns | 2.0 ns | |
+| Random test, 10% | 2.0 to 2.7 ns | 20 ns | 4.0 ns | 15 ns; at first 48 |
+| A word of a scan, 10% | 1.1 to 1.3 ns | 2.7 ns | 1.4 ns | 9 ns |
+| Delete one row, 10% | 210 to 410 ns | 1,225 ns | 211 ns | 310 ns |
+
+Decoding one page of 6 KB takes 50 µs.
+
+### Large statements
+
+A writer compresses its edits when they take a 64th of the heap, and uploads them if they still do. A new layer absorbs the writer's earlier ones of up to twice its size,
+so deletes in random order leave a logarithmic number of layers.
+
+A `DELETE` whose condition holds for both bounds of a file marks all of its rows without reading it. A form without a page, "all rows", would save
+reading and writing 95 KB a file. It was left out because it is not disjoint from the other parts, and needs its own case in every rule.
+
+## Measurements
+
+All on 4 shared cores of an overloaded machine, one run each. Bytes are reliable and times are not.
+
+@MEASUREMENTS@
+
+## Streams (designed, not built)
+
+**A position** is a table's definition version, change count and four row id counters. A consumer advances it in its own commit, with the old value as a
+precondition. Inserts since a position are the live rows at or above its counters, which needs nothing new. `TRUNCATE` and `RESTORE` change the definition version, and so fail a stream.
+
+Masks cannot say when a row was deleted, because folds merge layers. Pinning the position's version would, but loading a version takes seconds and a second copy of the descriptors. So a table with streams gets a **delete log**:
+
+| Part | Content |
+|---|---|
+| An entry for each commit | Its change count, and for each file the positions or the layer that it added. A bulk commit's layer is exactly its deletes, so the entry only keeps its handle after a fold has merged it |
+| Recent entries | In the heap and in checkpoints. A fold writes them as one log object, ordered by change count, and the state keeps one reference for it |
+| Values of deleted rows | Read from the file in which they were deleted. A rewrite lists an input as **retired** while an entry names it, as bases of partial rows are today. `listObjects` includes it |
+| Rows deleted in the tail | A flush drops them. It must write those below the newest position's counters to a retired side file. No stream has seen the others, so they cancel |
+
+A read takes the entries after its position, drops the rows whose ids are at or above its counters, and pairs the rest with inserts by primary key. It costs the changed rows.
+The log is trimmed to the oldest position, or to the retention, which marks a stream as stale. `VACUUM FULL` trims all of it. One new rule is needed: a flush conflicts if a
+position has advanced past rows that it dropped although they were live there. It cannot have, since a position is never older than the deletes that the flush saw, unless the stream is created `AS OF` a past version; refuse that.
+
+## Two million descriptors (designed, not built)
+
+@DESCRIPTORS@
+
+## What remains
+
+- A B-tree merge tests liveness in key order. Once a table's decoded sets exceed 12% of the heap, most entries cost a page, which batching only makes cheaper. Merges should keep the entries of
+  files whose deleted count has not changed since the run was written. Decoded id pages take 20 bytes for 64 ids, and could take 10.
+- A bulk write to tens of thousands of files, beside deletes in the same files, cannot finish within a reservation. The owner should hold those deletes itself while it loads their pages, and the file list should be an object.
+- The mask of a file that the same transaction has written stays in the heap, and is inline in the commit.
+- `TRUNCATE` of a partition inside a transaction block keeps its deleted ids as one set, and gets 53000 above 2^31 rows.
+- A query of the light lane waits for a missing page on its own thread.
+- A table with projections still reads the rows of whole files that it deletes. No table can declare a retention.
+- Delete files (`IdDeletes`, `DeleteFile`, `DeleteFileCache`) can go once cluster format version 6 is no longer written. `StoredFile` and `Checkpoint` in `table.state` still do I/O themselves.
