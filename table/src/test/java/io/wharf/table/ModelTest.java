@@ -28,7 +28,7 @@ class ModelTest {
             new KeyShape(List.of(SqlType.NUMERIC), key -> List.of(BigDecimal.valueOf(key - 200, 2))));
 
     static IntStream listSeeds() {
-        return IntStream.range(0, Integer.getInteger("wharf.model.seeds", 6));
+        return IntStream.range(0, Integer.getInteger("wharf.model.seeds", 8));
     }
 
     @ParameterizedTest

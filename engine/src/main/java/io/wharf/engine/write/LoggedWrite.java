@@ -1,5 +1,6 @@
 package io.wharf.engine.write;
 
+import io.wharf.table.state.RowIdCounters;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -55,15 +56,15 @@ public final class LoggedWrite implements LoggedStatement {
     private @Nullable Predicate<DatabaseState> rowsAreLive;
     private int slowRerunCount;
 
-    /** For a block's TRUNCATE of a partition, the rows that its first run deleted. It must discard no others. */
-    private final @Nullable RowIdSet truncatedIds;
+    /** For a block's TRUNCATE of a partition, the counters of the table in its first run. It must discard no later row. */
+private final @Nullable RowIdCounters truncatedCounters;
 
     /** {@code statement} has turned {@code before} into {@code after}. Without {@code keepsRun}, it retains neither and always runs again. */
     public LoggedWrite(WriteStatement statement, Workspace before, Workspace after, boolean inBlock, boolean keepsRun) {
         this.statement = statement;
         this.inBlock = inBlock;
         this.keepsRun = keepsRun;
-        this.truncatedIds = inBlock && truncatesPartition() ? findDeletedIds(before, after) : null;
+        this.truncatedCounters = inBlock && truncatesPartition() ? describeChanges(before, after).getCounters() : null;
         recordRun(before, after);
     }
 
@@ -132,17 +133,16 @@ public final class LoggedWrite implements LoggedStatement {
     @Override
     public Workspace catchUp(Workspace before, boolean catalogChanged) {
         Workspace after = repeatChanges(before, catalogChanged);
-        if (truncatedIds != null
-                && !findDeletedIds(before, after).subtract(truncatedIds).isEmpty()) {
+        if (truncatedCounters != null && describeChanges(before, after).deletesRowAddedSince(truncatedCounters)) {
             throw createConflict("Another transaction wrote to the partition that this one truncates.");
         }
         return after;
     }
 
-    private RowIdSet findDeletedIds(Workspace before, Workspace after) {
+    private StatementChanges describeChanges(Workspace before, Workspace after) {
         Write write = Objects.requireNonNull(
                 CommandQueries.findWrite(statement.getPlan().getCommand()));
-        return new StatementChanges(before, after, write.table().id()).findDeletedIds();
+        return new StatementChanges(before, after, write.table().id());
     }
 
     private Workspace repeatChanges(Workspace before, boolean catalogChanged) {
@@ -263,8 +263,8 @@ public final class LoggedWrite implements LoggedStatement {
         long currentCount = previousCount + result.rowCountDelta();
         if (write.kind() == Write.Kind.MERGE && result.changeCount() > 0 && !SequenceCalls.affectsMatchedRows(write)) {
             // Only the inserts take values. An upsert also takes one for each row that it updates.
-            previousCount -= findDeletedIds(previous.before, previous.after).size();
-            currentCount -= findDeletedIds(current.before, current.after).size();
+            previousCount -= describeChanges(previous.before, previous.after).countDeletedRows();
+            currentCount -= describeChanges(current.before, current.after).countDeletedRows();
         }
         return currentCount < previousCount && (currentCount <= 1 || SequenceCalls.numbersOrderedRows(write));
     }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 record TableChunks(TableState table, List<Chunk> chunks) {
     private static final int AVERAGE_FILES_PER_CHUNK = 128;
     private static final int TAIL_CHUNKS_PER_TASK = 32;
+private static final int MIN_LARGE_ID_SET_BYTES = 32 << 10;
+private static final long MAX_CONVERTED_TABLE_BYTES = 256 << 20;
 
     /** The copies of a chunk that exist while it is encoded or decoded. */
     static final int COPY_COUNT = 3;
@@ -50,7 +52,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
         List<Chunk> chunks = new ArrayList<>();
         List<List<TableSegment>> contents = new ArrayList<>();
         if (previous == null || oldChunks.isEmpty()) {
-            splitIntoChunks(table.getTree().listSegments(), contents);
+            splitIntoChunks(table.getTree(), 0, Long.MAX_VALUE, contents);
         } else {
             BitSet changed = previous.findChangedChunks(table);
             int end = 0;
@@ -59,7 +61,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
                 end = changed.nextClearBit(start);
                 long fromRowId = start == 0 ? 0 : oldChunks.get(start).firstRowId;
                 long toRowId = end == oldChunks.size() ? Long.MAX_VALUE : oldChunks.get(end).firstRowId;
-                splitIntoChunks(table.getTree().listSegments(fromRowId, toRowId), contents);
+                splitIntoChunks(table.getTree(), fromRowId, toRowId, contents);
             }
             chunks.addAll(oldChunks.subList(end, oldChunks.size()));
         }
@@ -129,12 +131,13 @@ record TableChunks(TableState table, List<Chunk> chunks) {
         return changed;
     }
 
-    /** Boundaries depend only on the segments. A tail chunk is large and short-lived, so it gets a chunk of its own. */
-    private static void splitIntoChunks(List<TableSegment> segments, List<List<TableSegment>> output) {
-        for (int startIndex = 0, index = 1; index <= segments.size(); index++) {
+    /** Boundaries depend only on the segments. */
+private static void splitIntoChunks(SegmentTree tree, long fromRowId, long toRowId, List<List<TableSegment>> output) {
+List<TableSegment> segments = tree.listSegments(fromRowId, toRowId);
+
+for (int startIndex = 0, index = 1; index <= segments.size(); index++) {
             if (index == segments.size()
-                    || segments.get(index - 1).getRows() instanceof MemoryChunk
-                    || segments.get(index).getRows() instanceof MemoryChunk
+                    || needsOwnChunk(tree, segments.get(index - 1)) || needsOwnChunk(tree, segments.get(index))
                     || HashCommon.mix(segments.get(index).getFirstRowId()) % AVERAGE_FILES_PER_CHUNK == 0) {
                 output.add(segments.subList(startIndex, index));
                 startIndex = index;
@@ -142,7 +145,12 @@ record TableChunks(TableState table, List<Chunk> chunks) {
         }
     }
 
-    private static Chunk writeChunk(
+    /** A tail chunk is large and short-lived. So is an id set that waits for a fold, unless the table has yet to be converted. */
+private static boolean needsOwnChunk(SegmentTree tree, TableSegment segment) {
+  return segment.getRows() instanceof MemoryChunk || (segment.getRows().getRowIds().getHeapBytes() >= MIN_LARGE_ID_SET_BYTES && tree.hasStoredSets() && tree.getFoldableBytes() <= MAX_CONVERTED_TABLE_BYTES);
+}
+
+private static Chunk writeChunk(
             UploadScope scope,
             Uploader uploader,
             TableState table,

@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import io.wharf.table.state.RowIdCounters;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.DatabaseSnapshot;
@@ -81,15 +82,28 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
                 tableId);
     }
 
-    /** Returns the ids of the row versions that the statement deleted. */
-    public RowIdSet findDeletedIds() {
-        return MaskEdits.findDeletedIds(getView(after), getView(before));
-    }
+    /** Returns the number of committed rows that the statement updated or deleted. */
+public long countDeletedRows() {
+  long[] rowCount = {0};
+  MaskDeletes.visitChangedSegments(getView(after).getTree(), getView(before).getTree(), (segment, earlier) -> rowCount[0] += segment.getMask().getDeletedCount() - earlier.getDeletedCount());
+  return rowCount[0];
+}
 
-    /** Returns a test of whether the committed rows that the statement updated or deleted are still live in a later state. */
+/** Returns the counters of the table that the statement read. */
+public RowIdCounters getCounters() { return getView(before).getCounters(); }
+
+/** Returns whether the statement deleted a committed row whose id had not been assigned at {@code earlier}. */
+public boolean deletesRowAddedSince(RowIdCounters earlier) {
+  return getView(after).listSegmentsAddedSince(earlier).stream().anyMatch(segment -> {
+    int[] positions = segment.getMask().subtractMask(getView(before).getSegmentOfAddress(segment.getFirstRowId()).getMask());
+    return positions.length > 0 && positions[positions.length - 1] >= segment.findFirstPositionAddedSince(earlier);
+  });
+}
+
+/** Returns a test of whether the committed rows that the statement updated or deleted are still live in a later state. */
     public Predicate<DatabaseState> createLivenessTest() {
         long id = tableId;
-        RowIdSet rowIds = findDeletedIds().union(findIdsBehindStagedRows());
+        RowIdSet rowIds = MaskEdits.findDeletedIds(getView(after), getView(before)).union(findIdsBehindStagedRows());
         return state -> rowIds.isEmpty()
                 || (state.findTableState(id) != null
                         && state.getTableState(id).deleteIds(rowIds).isPresent());

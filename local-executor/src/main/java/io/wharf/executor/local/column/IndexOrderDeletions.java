@@ -1,5 +1,7 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.state.PagedMask;
 import java.util.concurrent.atomic.AtomicLong;
@@ -8,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Translates the deletion masks of a file to the entry numbers of an equality index, so that the flags of one key's rows are adjacent.
- * It keeps the last result, and derives the next from the difference of the masks. Thread-safe, and never blocks.
+ * It keeps the last result, and derives the next from the difference of the masks. Thread-safe, and takes no lock.
  */
 public final class IndexOrderDeletions {
     /** The fixed cost of a translation, in tests of scattered positions. */
@@ -18,11 +20,13 @@ public final class IndexOrderDeletions {
 
     private record Translation(DeletionMask byPosition, PagedMask byEntry) {}
 
-    /** See {@link PositionBuckets#invertEntries}. */
+    private static final Translation EMPTY_TRANSLATION = new Translation(PagedMask.EMPTY, PagedMask.EMPTY);
+
+/** See {@link PositionBuckets#invertEntries}. */
     private final PackedLongs entries;
 
     private final AtomicLong missedTestCount = new AtomicLong();
-    private volatile Translation last = new Translation(PagedMask.EMPTY, PagedMask.EMPTY);
+    private volatile Translation last = EMPTY_TRANSLATION;
 
     IndexOrderDeletions(PackedLongs entries) {
         this.entries = entries;
@@ -48,12 +52,18 @@ public final class IndexOrderDeletions {
             return null;
         }
         PagedMask.Editor editor = known.byEntry.createEditor();
-        int[] added = deletions.subtractMask(known.byPosition);
+        try { int[] added = deletions.subtractMask(known.byPosition);
         visitEntries(added, editor::setPosition);
         if (added.length != addedCount) {
             visitEntries(known.byPosition.subtractMask(deletions), editor::clearPosition);
         }
-        PagedMask translated = editor.build();
+        } catch (WharfException failure) {
+if (failure.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) { throw failure; }
+// No pin protects the stored layers of the last mask.
+last = EMPTY_TRANSLATION;
+return null;
+}
+PagedMask translated = editor.build();
         last = new Translation(deletions, translated);
         return translated;
     }
