@@ -41,9 +41,20 @@ set of excluded positions. A first idea, one restored set for the whole mask, br
 
 The writer compares its deletes with the whole masks at its change count. Each layer records a change count at which all of its positions were deleted.
 
-| Rule | The writer validates again, or conflicts, if | First failing seed without it |
-|---|---|---|
-@RULES@
+| A commit is validated again, or conflicts, if | First failing seed without the rule |
+|---|---|
+| It deletes by id in a file whose ids are stored | 2 |
+| It deletes by id in a file with a layer that is newer than its validation | 1 |
+| It deletes by position or adds a layer in such a file | 4 |
+| Its layer is not known to be disjoint from the recent positions, and the deleted count has changed | 0 |
+| One of its positions is a recent one | 2 |
+| The file with its positions has other ids | 2 |
+| It has delete files, and the table has stored sets | 6 |
+| It folds a position or layer that the mask no longer has in that form | 0 |
+| It rewrites a file with stored sets, and lacks the copied positions | 2 |
+| It rewrites a file with a layer that is newer than its output masks | 0 |
+| It is older than the checkpoint from which the owner has the layer, since checkpoints omit that change count | 0 |
+| Its writer finds a concurrent delete in its own layer, in a rebase | 0 |
 
 These are the seeds of `ModelTest`, with each rule removed by hand. The test evicts all pages before each check, and a page read inside a check or
 an application throws, also in production. Its first version found only some of these mutations: its transactions were so large that another rule
@@ -101,7 +112,16 @@ reading and writing 95 KB a file. It was left out because it is not disjoint fro
 
 All on 4 shared cores of an overloaded machine, one run each. Bytes are reliable and times are not.
 
-@MEASUREMENTS@
+| Case | Before | After |
+|---|---|---|
+| `DELETE` of 2%, and then 5%, of 1.28 billion rows; owner with 768 MiB, follower with 512 | Three nodes exit. With only the guard for delete files, both statements get 53000 | Both commit, and all nodes stay up |
+| `DELETE` of the oldest 3.17 billion of 4.16 billion rows of one column; 1,280 of the files have 7% deleted | XX000 above 2^31 rows | 6.1 s. Maintenance then dropped the 3,260 files within a minute |
+| Sustained ingest of 160 million rows, with updates of 2% of the newest rows and 0.2% of all (`measureSustainedIngest`): accounted metadata | 0.44 bytes a row, so 70 MB | 6.4 to 8.0 MB from 32 million rows on. The part that cannot be folded grew by 0.0019 bytes a row |
+| The same: a full checkpoint without the tail | It grew from 18 to 78 MB in 20 million rows, with the tail | 2.2 to 3.2 MB, not growing. Recent deletes were up to 0.4 MB of it |
+| 200,000 synthetic files with stored ids and two layers (`measureManyFiles`): live heap of the owner, with ZGC | 440,000 bytes a file | 2,739 bytes a file |
+
+**The target of 0.002 bytes a row is missed on the real heap: it is 0.0027** for 12 columns and files of a million rows, so 2 million files take 5.5 GB. The accounting is about a quarter too low with
+ZGC's uncompressed references. Commits were no slower with those files than on the empty table, but the machine's noise exceeded any difference. The takeover took 0.6 s, by a node that had already loaded the state.
 
 ## Streams (designed, not built)
 
@@ -123,7 +143,19 @@ position has advanced past rows that it dropped although they were live there. I
 
 ## Two million descriptors (designed, not built)
 
-@DESCRIPTORS@
+Of the 2,739 bytes, 1,110 are byte arrays (statistics, object keys, page directories), about 500 are protobuf objects, 320 are the handles of sets, and the rest are tree nodes and segments.
+
+| Step | Heap for 2 million files | Loading them |
+|---|---|---|
+| Today | 5.5 GB | All checkpoint chunks, about 2.3 GB. A million files without sets took 5.4 to 6.1 s, so expect 15 to 20 s |
+| Keep each descriptor, with its handles, as its serialized bytes, and parse it on use through a cache | About 1,500 bytes a file: 3 GB | The same bytes, with less parsing |
+| Leave the descriptors in their checkpoint chunks. A tree leaf stands for a chunk of 128 files: its id range, key range, column bounds and counts | About 2 KB a chunk, or 32 MB, plus a cache | The root's summaries, in about a second |
+
+The second step meets the heap target and changes only `StoredFile` and `TableSegment`. Only the third meets the takeover with a margin. It needs:
+
+- For the owner, which may not read a chunk in its loop: 24 bytes for each file in the heap (extent, deleted count, newest layer's change count), and the recent positions. `FileDeletes` and `RewritePositions` already need no descriptor.
+- Changes of a stored chunk as a small list of replaced files beside it, which a fold merges into a new chunk. Chunks thus move from `checkpoints/` to the data objects, with their garbage collection.
+- `getSegments`, `listObjects` and `TargetOrder` as streams, and a key range test for new files against the summaries.
 
 ## What remains
 

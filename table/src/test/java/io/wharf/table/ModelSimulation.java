@@ -101,8 +101,12 @@ final class ModelSimulation {
         if (random.nextInt(4) == 0) {
             commitMaintenance(folds);
         }
-        if (random.nextInt(20) == 0) { checkClone(); }
-if (random.nextInt(4) == 0) { raceWithDelete(); }
+        if (random.nextInt(20) == 0) {
+            checkClone();
+        }
+        if (random.nextInt(4) == 0) {
+            raceWithDelete();
+        }
         if (random.nextInt(4) == 0) {
             checkDifference();
         }
@@ -121,9 +125,10 @@ if (random.nextInt(4) == 0) { raceWithDelete(); }
         } else if (action < 98) {
             commitMaintenance(rewrites);
         } else {
-            writeCheckpoint(); }
+            writeCheckpoint();
+        }
 
-if (++stepCount % SPILL_INTERVAL == 0) {
+        if (++stepCount % SPILL_INTERVAL == 0) {
             follower = follower.spillTails(0);
         }
         assertContent(database.head, committedRows);
@@ -131,42 +136,52 @@ if (++stepCount % SPILL_INTERVAL == 0) {
     }
 
     private void writeCheckpoint() {
-checkpoint = Checkpoint.write(random.nextBoolean() ? follower : database.head, checkpoint);
-restartFollower();
-if (random.nextBoolean()) {
- // A takeover.
- database.head = follower; }
-}
-
-/** Commits a delete after a few other events. It inserts no key and has few conflicts, so no other rule hides a missing one. */
-private void raceWithDelete() {
-  long key = random.nextInt(KEY_COUNT);
-  Transaction transaction = stageDelete(key);
-  for (int count = random.nextInt(4); count > 0; count--) {
-    switch (random.nextInt(6)) {
-      case 0, 1 -> commitTransaction(stageDelete(random.nextBoolean() ? key : random.nextInt(KEY_COUNT)));
-      case 2, 3 -> { prepareFold(); commitMaintenance(folds); }
-      case 4 -> { prepareRewrite(); commitMaintenance(rewrites); }
-      default -> writeCheckpoint();
+        checkpoint = Checkpoint.write(random.nextBoolean() ? follower : database.head, checkpoint);
+        restartFollower();
+        if (random.nextBoolean()) {
+            // A takeover.
+            database.head = follower;
+        }
     }
-  }
-  commitTransaction(transaction);
-}
 
-/** Deletes {@code key}, and sometimes enough other keys for an upload. */
-private Transaction stageDelete(long key) {
-  List<Long> keys = LongStream.concat(LongStream.of(key), random.longs(random.nextInt(3) == 0 ? 8 : 0, 0, KEY_COUNT)).boxed().toList();
-  Workspace workspace = database.beginTransaction();
-  long[] addresses = workspace.getSnapshot().getTable(TABLE_ID).findKeys(createKeys(keys));
-  Map<Long, Long> rows = new HashMap<>(committedRows);
-  keys.forEach(rows::remove);
-  try (TableWriter writer = workspace.openWriter(TABLE_ID, RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
-    writer.deleteRows(addresses, addresses.length);
-    return new Transaction(writer.finish(), committedRows, rows, Set.of());
-  }
-}
+    /** Commits a delete after a few other events. It inserts no key and has few conflicts, so no other rule hides a missing one. */
+    private void raceWithDelete() {
+        long key = random.nextInt(KEY_COUNT);
+        Transaction transaction = stageDelete(key);
+        for (int count = random.nextInt(4); count > 0; count--) {
+            switch (random.nextInt(6)) {
+                case 0, 1 -> commitTransaction(stageDelete(random.nextBoolean() ? key : random.nextInt(KEY_COUNT)));
+                case 2, 3 -> {
+                    prepareFold();
+                    commitMaintenance(folds);
+                }
+                case 4 -> {
+                    prepareRewrite();
+                    commitMaintenance(rewrites);
+                }
+                default -> writeCheckpoint();
+            }
+        }
+        commitTransaction(transaction);
+    }
 
-private void restartFollower() {
+    /** Deletes {@code key}, and sometimes enough other keys for an upload. */
+    private Transaction stageDelete(long key) {
+        List<Long> keys = LongStream.concat(
+                        LongStream.of(key), random.longs(random.nextInt(3) == 0 ? 8 : 0, 0, KEY_COUNT))
+                .boxed()
+                .toList();
+        Workspace workspace = database.beginTransaction();
+        long[] addresses = workspace.getSnapshot().getTable(TABLE_ID).findKeys(createKeys(keys));
+        Map<Long, Long> rows = new HashMap<>(committedRows);
+        keys.forEach(rows::remove);
+        try (TableWriter writer = workspace.openWriter(TABLE_ID, RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            writer.deleteRows(addresses, addresses.length);
+            return new Transaction(writer.finish(), committedRows, rows, Set.of());
+        }
+    }
+
+    private void restartFollower() {
         follower = Checkpoint.readState(database.storage, TestDatabase.PREFIX, checkpoint.getRoot());
         if (random.nextBoolean()) {
             checkpoint = Checkpoint.fromRoot(checkpoint.getRoot());

@@ -1,6 +1,5 @@
 package io.wharf.engine.write;
 
-import io.wharf.table.state.RowIdCounters;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
@@ -17,8 +16,8 @@ import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
-import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.RowIdCounters;
 import io.wharf.table.write.InsertedRows;
 import io.wharf.table.write.StatementChanges;
 import io.wharf.table.write.Workspace;
@@ -57,14 +56,15 @@ public final class LoggedWrite implements LoggedStatement {
     private int slowRerunCount;
 
     /** For a block's TRUNCATE of a partition, the counters of the table in its first run. It must discard no later row. */
-private final @Nullable RowIdCounters truncatedCounters;
+    private final @Nullable RowIdCounters truncatedCounters;
 
     /** {@code statement} has turned {@code before} into {@code after}. Without {@code keepsRun}, it retains neither and always runs again. */
     public LoggedWrite(WriteStatement statement, Workspace before, Workspace after, boolean inBlock, boolean keepsRun) {
         this.statement = statement;
         this.inBlock = inBlock;
         this.keepsRun = keepsRun;
-        this.truncatedCounters = inBlock && truncatesPartition() ? describeChanges(before, after).getCounters() : null;
+        this.truncatedCounters =
+                inBlock && truncatesPartition() ? describeChanges(before, after).getCounters() : null;
         recordRun(before, after);
     }
 

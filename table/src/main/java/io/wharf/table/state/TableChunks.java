@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 record TableChunks(TableState table, List<Chunk> chunks) {
     private static final int AVERAGE_FILES_PER_CHUNK = 128;
     private static final int TAIL_CHUNKS_PER_TASK = 32;
-private static final int MIN_LARGE_ID_SET_BYTES = 32 << 10;
-private static final long MAX_CONVERTED_TABLE_BYTES = 256 << 20;
+    private static final int MIN_LARGE_ID_SET_BYTES = 32 << 10;
+    private static final long MAX_CONVERTED_TABLE_BYTES = 256 << 20;
 
     /** The copies of a chunk that exist while it is encoded or decoded. */
     static final int COPY_COUNT = 3;
@@ -132,12 +132,14 @@ private static final long MAX_CONVERTED_TABLE_BYTES = 256 << 20;
     }
 
     /** Boundaries depend only on the segments. */
-private static void splitIntoChunks(SegmentTree tree, long fromRowId, long toRowId, List<List<TableSegment>> output) {
-List<TableSegment> segments = tree.listSegments(fromRowId, toRowId);
+    private static void splitIntoChunks(
+            SegmentTree tree, long fromRowId, long toRowId, List<List<TableSegment>> output) {
+        List<TableSegment> segments = tree.listSegments(fromRowId, toRowId);
 
-for (int startIndex = 0, index = 1; index <= segments.size(); index++) {
+        for (int startIndex = 0, index = 1; index <= segments.size(); index++) {
             if (index == segments.size()
-                    || needsOwnChunk(tree, segments.get(index - 1)) || needsOwnChunk(tree, segments.get(index))
+                    || needsOwnChunk(tree, segments.get(index - 1))
+                    || needsOwnChunk(tree, segments.get(index))
                     || HashCommon.mix(segments.get(index).getFirstRowId()) % AVERAGE_FILES_PER_CHUNK == 0) {
                 output.add(segments.subList(startIndex, index));
                 startIndex = index;
@@ -146,11 +148,14 @@ for (int startIndex = 0, index = 1; index <= segments.size(); index++) {
     }
 
     /** A tail chunk is large and short-lived. So is an id set that waits for a fold, unless the table has yet to be converted. */
-private static boolean needsOwnChunk(SegmentTree tree, TableSegment segment) {
-  return segment.getRows() instanceof MemoryChunk || (segment.getRows().getRowIds().getHeapBytes() >= MIN_LARGE_ID_SET_BYTES && tree.hasStoredSets() && tree.getFoldableBytes() <= MAX_CONVERTED_TABLE_BYTES);
-}
+    private static boolean needsOwnChunk(SegmentTree tree, TableSegment segment) {
+        return segment.getRows() instanceof MemoryChunk
+                || (segment.getRows().getRowIds().getHeapBytes() >= MIN_LARGE_ID_SET_BYTES
+                        && tree.hasStoredSets()
+                        && tree.getFoldableBytes() <= MAX_CONVERTED_TABLE_BYTES);
+    }
 
-private static Chunk writeChunk(
+    private static Chunk writeChunk(
             UploadScope scope,
             Uploader uploader,
             TableState table,

@@ -1,6 +1,5 @@
 package io.wharf.table.write;
 
-import io.wharf.table.state.RowIdCounters;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.DatabaseSnapshot;
@@ -12,6 +11,7 @@ import io.wharf.table.key.KeyBatch;
 import io.wharf.table.state.ChangeValidator;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.RowDifference;
+import io.wharf.table.state.RowIdCounters;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
@@ -83,27 +83,37 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
     }
 
     /** Returns the number of committed rows that the statement updated or deleted. */
-public long countDeletedRows() {
-  long[] rowCount = {0};
-  MaskDeletes.visitChangedSegments(getView(after).getTree(), getView(before).getTree(), (segment, earlier) -> rowCount[0] += segment.getMask().getDeletedCount() - earlier.getDeletedCount());
-  return rowCount[0];
-}
+    public long countDeletedRows() {
+        long[] rowCount = {0};
+        MaskDeletes.visitChangedSegments(
+                getView(after).getTree(),
+                getView(before).getTree(),
+                (segment, earlier) -> rowCount[0] += segment.getMask().getDeletedCount() - earlier.getDeletedCount());
+        return rowCount[0];
+    }
 
-/** Returns the counters of the table that the statement read. */
-public RowIdCounters getCounters() { return getView(before).getCounters(); }
+    /** Returns the counters of the table that the statement read. */
+    public RowIdCounters getCounters() {
+        return getView(before).getCounters();
+    }
 
-/** Returns whether the statement deleted a committed row whose id had not been assigned at {@code earlier}. */
-public boolean deletesRowAddedSince(RowIdCounters earlier) {
-  return getView(after).listSegmentsAddedSince(earlier).stream().anyMatch(segment -> {
-    int[] positions = segment.getMask().subtractMask(getView(before).getSegmentOfAddress(segment.getFirstRowId()).getMask());
-    return positions.length > 0 && positions[positions.length - 1] >= segment.findFirstPositionAddedSince(earlier);
-  });
-}
+    /** Returns whether the statement deleted a committed row whose id had not been assigned at {@code earlier}. */
+    public boolean deletesRowAddedSince(RowIdCounters earlier) {
+        return getView(after).listSegmentsAddedSince(earlier).stream().anyMatch(segment -> {
+            int[] positions = segment.getMask()
+                    .subtractMask(getView(before)
+                            .getSegmentOfAddress(segment.getFirstRowId())
+                            .getMask());
+            return positions.length > 0
+                    && positions[positions.length - 1] >= segment.findFirstPositionAddedSince(earlier);
+        });
+    }
 
-/** Returns a test of whether the committed rows that the statement updated or deleted are still live in a later state. */
+    /** Returns a test of whether the committed rows that the statement updated or deleted are still live in a later state. */
     public Predicate<DatabaseState> createLivenessTest() {
         long id = tableId;
-        RowIdSet rowIds = MaskEdits.findDeletedIds(getView(after), getView(before)).union(findIdsBehindStagedRows());
+        RowIdSet rowIds =
+                MaskEdits.findDeletedIds(getView(after), getView(before)).union(findIdsBehindStagedRows());
         return state -> rowIds.isEmpty()
                 || (state.findTableState(id) != null
                         && state.getTableState(id).deleteIds(rowIds).isPresent());

@@ -1,6 +1,5 @@
 package io.wharf.table.write;
 
-import java.util.ArrayList;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
@@ -18,6 +17,7 @@ import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -82,14 +82,19 @@ final class TableRebase {
         boolean hasOtherKey = !ColumnLists.haveSameKeyEncoding(view.getKeyColumns(), newer.getKeyColumns());
         List<TableSegment> changedSegments = newer.getTree().subtractTree(older.getTree());
         prefetchMasks(tree, changedSegments);
-List<TableSegment> replacements = new ArrayList<>();
+        List<TableSegment> replacements = new ArrayList<>();
         for (TableSegment committed : changedSegments) {
             TableSegment own = tree.findSegment(committed.getFirstRowId());
             TableSegment indexed = hasOtherKey
                     ? committed.withRows(committed.getRows().withKeyColumns(view.getKeyColumns()))
                     : committed;
-            if (own == null) { tree = tree.putSegment(indexed); } else { replacements.add(indexed.withMask(mergeMasks(own, committed))); } }
-tree = tree.replaceSegments(replacements);
+            if (own == null) {
+                tree = tree.putSegment(indexed);
+            } else {
+                replacements.add(indexed.withMask(mergeMasks(own, committed)));
+            }
+        }
+        tree = tree.replaceSegments(replacements);
 
         TableState merged = view.withTree(tree)
                 .withIndexes(view.getIndexes().rebaseOnto(newer.getIndexes()))

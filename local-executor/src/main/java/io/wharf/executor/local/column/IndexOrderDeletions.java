@@ -22,7 +22,7 @@ public final class IndexOrderDeletions {
 
     private static final Translation EMPTY_TRANSLATION = new Translation(PagedMask.EMPTY, PagedMask.EMPTY);
 
-/** See {@link PositionBuckets#invertEntries}. */
+    /** See {@link PositionBuckets#invertEntries}. */
     private final PackedLongs entries;
 
     private final AtomicLong missedTestCount = new AtomicLong();
@@ -52,18 +52,21 @@ public final class IndexOrderDeletions {
             return null;
         }
         PagedMask.Editor editor = known.byEntry.createEditor();
-        try { int[] added = deletions.subtractMask(known.byPosition);
-        visitEntries(added, editor::setPosition);
-        if (added.length != addedCount) {
-            visitEntries(known.byPosition.subtractMask(deletions), editor::clearPosition);
-        }
+        try {
+            int[] added = deletions.subtractMask(known.byPosition);
+            visitEntries(added, editor::setPosition);
+            if (added.length != addedCount) {
+                visitEntries(known.byPosition.subtractMask(deletions), editor::clearPosition);
+            }
         } catch (WharfException failure) {
-if (failure.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) { throw failure; }
-// No pin protects the stored layers of the last mask.
-last = EMPTY_TRANSLATION;
-return null;
-}
-PagedMask translated = editor.build();
+            if (failure.getSqlState() != SqlState.SNAPSHOT_TOO_OLD) {
+                throw failure;
+            }
+            // No pin protects the stored layers of the last mask.
+            last = EMPTY_TRANSLATION;
+            return null;
+        }
+        PagedMask translated = editor.build();
         last = new Translation(deletions, translated);
         return translated;
     }
