@@ -157,5 +157,6 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 - [The reference load, and checking its answers on billions of rows](reference-load.md)
 - [Index merges and compactions on all cores](parallel-maintenance.md)
 - [Reading small pages of many objects](page-reads.md)
+- [The runs of projections](projection-runs.md)
 - [Keeping projections equal to their tables](projection-deltas.md)
 - [The main job on a billion rows, with projections and row slots](full-size-with-projections.md)
