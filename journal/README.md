@@ -33,6 +33,8 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Stored indexes](stored-indexes.md)
 - [Tables that exceed the caches](large-tables.md)
 - [The cost of a cold row](cold-reads.md)
+- [Row slots](row-slots.md)
+- [Finding a key without metadata](cold-key-lookups.md)
 - [Updated rows, flushes and the bytes of a row](updated-rows.md)
 - [Updates of wide rows](partial-rows.md)
 - [Flush and compaction](compaction.md)
