@@ -87,12 +87,12 @@ On the same cluster, `kill -9` of the maintenance node during a `REINDEX`, and t
 | `ProjectionLifecycleTest` | The real maintenance service: killed owners and maintenance nodes under load, back-pressure, garbage collection, erasure, backups |
 | `CommitSimulationTest`, negative seeds | Pauses, partitions, lost replies and full storage, with every edit and `RESTORE TABLE` |
 
-Each of 21 variants without one rule was run against the first two. The random seeds caught 19: the start of a refresh, the edit count, a step's version and range, the roles of
-merged runs, and each term of the correction, among others. Two needed tests of their own: a refresh across the base version, and the merged runs of an unfinished build.
+Each of 21 variants without one rule was run against the first two. Six and four seeds of them caught 19: the start of a refresh, the edit count, a step's version and range, the roles of
+merged runs, and each term of the correction, among others. The other two, a refresh across the base version and the merged runs of an unfinished build, now have tests of their own, as do the pending rows of a clone, which only the third seed found. The simulation caught both variants that it was given.
 
 ## What remains
 
-- A bulk write reads its own files and its deleted rows again, after the statement. Most of its cost is encoding totals, twice: for each thread's run, and in their merge.
+- A bulk write reads its own files and its deleted rows again, after the statement. It encodes and uploads each entry twice: in one thread's run, and in the merge of those runs.
 - The coordinator of a distributed write merges the runs of all parts alone.
 - A bulk write that catches up across a `VACUUM FULL` can commit an erased value as two entries that cancel. The next merge of both runs removes them.
 - Retention by time should raise the `time_floor` of all runs, and needs the same floor for the pending list and for a running build.

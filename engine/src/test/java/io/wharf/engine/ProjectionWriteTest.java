@@ -81,6 +81,18 @@ class ProjectionWriteTest extends EngineTestBase {
         }
     }
 
+    @Test
+    void clonesRunsAndPendingRowsWithoutABuild() {
+        local.execute("INSERT INTO accounts SELECT n, n FROM generate_series(3, 6000) n");
+        local.execute("CREATE INDEX ON accounts USING projection (balance) INCLUDE (id)");
+        local.execute("UPDATE accounts SET balance = -1 WHERE id IN (1, 700, 5000)");
+
+        local.execute("CREATE TABLE copy CLONE accounts");
+        local.execute("DROP TABLE accounts");
+
+        assertEqualToScan();
+    }
+
     private void assertEqualToScan() {
         try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
             assertThat(ProjectionContents.assertEqualToScans(pin.getState())).isOne();
