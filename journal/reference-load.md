@@ -57,6 +57,22 @@ An upsert with an unknown outcome keeps its reservations. After the run, the `sc
 off by one or NULL, missing and repeated rows, a reversed order, a wrong scale, a top-N that skips its first row, a snapshot that is 5.1 s stale, one from the future, one that skips
 commits, and one that lacks a row of a commit.
 
+## The first runs
+
+On a billion rows with 31 machines, the client checked 41,000 answers in 57 s on 8 cores, and none was wrong. The reconciliation then took three more minutes, so its scan now runs beside the check, with two sums instead of 13.
+That run began with 1,037 unmerged runs in one index, so the benchmark now waits for the merges, and reports the wait.
+
+On a local cluster with caches of 40 MB together, one run each, at a twentieth to a third of the rates. No answer was wrong, also in a run whose ingest node was killed.
+
+| | Quarter, 10 million rows | Day, 12 million, 80% updates | Day, 3 million, random keys |
+|---|---|---|---|
+| Stored bytes a row | 81 | 78 | 121 |
+| Fetched for a customer's totals, KB | 5.6 | 12 | 8.4 |
+| For a carrier's | 66 | 44 | 26 |
+| For the top customers | 90,000 | 110,000 | 1,100 |
+
+The projection by time had no totals by carrier alone in the first run, and none by customer in the first two. The latter add about 3 bytes a row to the quarter.
+
 ## What it does not cover
 
 - No write of the run deletes a row or changes a weight, so a stored maximum is never removed, although it moves between statuses.
