@@ -140,6 +140,16 @@ class ProjectionMatchingTest extends ProjectionTestBase {
     }
 
     @Test
+    void sumsBeyondThePrecisionOfTheResultType() {
+        local.execute("""
+                CREATE TABLE wide AS SELECT id AS tick, 99999999999999999999.5::numeric(38, 18) AS x FROM events;
+                CREATE INDEX p ON wide USING projection (tick) INCLUDE (x)""");
+        // The general executor refuses such a sum.
+        assertThat(local.query("SELECT sum(x) FROM wide")).containsExactly("299999999999999999998500.000000000000000000");
+        assertThat(listProjectionNotes(local, "SELECT sum(x) FROM wide")).containsExactly("p: totals");
+    }
+
+    @Test
     void matchesParametersWithTheConstantsOfAProjection() {
         local.execute("CREATE INDEX p ON events USING projection (at) "
                 + "WITH (measures = 'count(*) FILTER (WHERE kind < 3)') WHERE pieces > 0");

@@ -1,5 +1,7 @@
 package io.wharf.executor.local.projection;
 
+import io.wharf.data.VectorKind;
+import io.wharf.data.TypeKind;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ProjectionColumns;
 import io.wharf.data.SqlType;
@@ -342,7 +344,7 @@ final class TotalsPlan {
             if (result != null) {
                 results.add(new Plan.Assignment(
                         call.symbol(),
-                        PartialMeasures.castValue(result, call.symbol().type())));
+                        convertResult(result, call.symbol().type())));
             }
             return result != null;
         }
@@ -380,6 +382,13 @@ final class TotalsPlan {
             return when != null && when.condition().equals(filter)
                     ? when.result()
                     : Expressions.mapOperands(value, operand -> removeGuards(operand, filter));
+        }
+
+        /** A sum may exceed the precision of its numeric type, which a cast would enforce. */
+        private static Expression convertResult(Expression result, SqlType type) {
+            return type.kind() == TypeKind.NUMERIC && type.getVectorKind() == VectorKind.OBJECT && !result.type().equals(type)
+                    ? new Expression.Coalesce(type, List.of(result))
+                    : PartialMeasures.castValue(result, type);
         }
 
         private Expression inlineSymbol(Symbol symbol) {
