@@ -145,7 +145,8 @@ class ProjectionMatchingTest extends ProjectionTestBase {
                 CREATE TABLE wide AS SELECT id AS tick, 99999999999999999999.5::numeric(38, 18) AS x FROM events;
                 CREATE INDEX p ON wide USING projection (tick) INCLUDE (x)""");
         // The general executor refuses such a sum.
-        assertThat(local.query("SELECT sum(x) FROM wide")).containsExactly("299999999999999999998500.000000000000000000");
+        assertThat(local.query("SELECT sum(x) FROM wide"))
+                .containsExactly("299999999999999999998500.000000000000000000");
         assertThat(listProjectionNotes(local, "SELECT sum(x) FROM wide")).containsExactly("p: totals");
     }
 

@@ -198,6 +198,12 @@ class ProjectionQueryTest extends ProjectionTestBase {
         }
         assertAnswer(
                 session, fillTemplate(choose(ENTRY_QUERIES), "s.at >= {time}", createWindow()), "by_time: entries");
+        for (String query : List.of(
+                "SELECT DISTINCT ON (s.customer_id) s.customer_id, s.id FROM {from} AND s.weight > 800 ORDER BY 1, s.at DESC, s.id",
+                "SELECT id FROM (SELECT s.id, rank() OVER (PARTITION BY s.customer_id ORDER BY s.at) AS n FROM {from}) ranked WHERE n = 1")) {
+            assertAnswer(
+                    session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: ordered entries");
+        }
         for (String query : ORDERED_QUERIES) {
             assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_time: ordered entries.*");
             assertAnswer(

@@ -21,6 +21,7 @@ import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.operator.WindowOperator;
 import io.wharf.executor.local.projection.ProjectionAdvisor;
 import io.wharf.executor.local.projection.ProjectionAggregate;
+import io.wharf.executor.local.projection.ProjectionFirstRows;
 import io.wharf.executor.local.projection.ProjectionTopRows;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.FallbackException;
@@ -486,8 +487,13 @@ final class Planner {
         Plan.Aggregate aggregate = FirstRowSearch.createAggregate(input, keys, order);
         return column == null
                 ? operator
-                : new FirstRowSearch(
-                        pipeline, column, aggregate, compileLocalAggregate(aggregate, pipeline), costPerRow);
+                : ProjectionFirstRows.compileSource(
+                        pipeline,
+                        keys,
+                        order,
+                        listLiveOutputs(input),
+                        new FirstRowSearch(
+                                pipeline, column, aggregate, compileLocalAggregate(aggregate, pipeline), costPerRow));
     }
 
     /** Compiles a node that treats the rows of each value of {@code keys} separately, and pushes conditions on those below it. */

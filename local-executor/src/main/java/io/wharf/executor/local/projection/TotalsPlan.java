@@ -1,10 +1,10 @@
 package io.wharf.executor.local.projection;
 
-import io.wharf.data.VectorKind;
-import io.wharf.data.TypeKind;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ProjectionColumns;
 import io.wharf.data.SqlType;
+import io.wharf.data.TypeKind;
+import io.wharf.data.VectorKind;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.operator.PercentileCall;
@@ -343,8 +343,7 @@ final class TotalsPlan {
             }
             if (result != null) {
                 results.add(new Plan.Assignment(
-                        call.symbol(),
-                        convertResult(result, call.symbol().type())));
+                        call.symbol(), convertResult(result, call.symbol().type())));
             }
             return result != null;
         }
@@ -386,7 +385,9 @@ final class TotalsPlan {
 
         /** A sum may exceed the precision of its numeric type, which a cast would enforce. */
         private static Expression convertResult(Expression result, SqlType type) {
-            return type.kind() == TypeKind.NUMERIC && type.getVectorKind() == VectorKind.OBJECT && !result.type().equals(type)
+            return type.kind() == TypeKind.NUMERIC
+                            && type.getVectorKind() == VectorKind.OBJECT
+                            && !result.type().equals(type)
                     ? new Expression.Coalesce(type, List.of(result))
                     : PartialMeasures.castValue(result, type);
         }

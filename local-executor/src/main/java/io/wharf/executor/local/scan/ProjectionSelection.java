@@ -58,6 +58,11 @@ public record ProjectionSelection(
         return new ProjectionSelection(scan, reader, prefixes, newMinimumTime, maximumTime, newIncludesNullTimes);
     }
 
+    public ProjectionSelection selectPrefix(int prefixIndex) {
+        return new ProjectionSelection(
+                scan, reader, prefixes.gather(new int[] {prefixIndex}, 1), minimumTime, maximumTime, includesNullTimes);
+    }
+
     /** Returns the exact number of rows, from stored totals. */
     public long countRows(Execution execution) {
         if (isEmpty()) {
