@@ -65,8 +65,13 @@ public final class CounterTable {
     }
 
     static Workspace stageValues(Workspace workspace, long firstId, long[] values) {
+        return stageRows(
+                workspace, LongStream.range(firstId, firstId + values.length).toArray(), values);
+    }
+
+    private static Workspace stageRows(Workspace workspace, long[] keys, long[] values) {
         int count = values.length;
-        LongVector ids = createVector(LongStream.range(firstId, firstId + count).toArray());
+        LongVector ids = createVector(keys);
         long[] addresses = workspace.getSnapshot().getTable(TABLE_ID).findKeys(new RowBatch(List.of(ids), count));
         try (TableWriter writer = workspace.openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             var _ = writer.deleteRows(addresses, count);
@@ -145,6 +150,15 @@ public final class CounterTable {
     long putRange(long firstId, int count, long value) {
         try (PinnedSnapshot snapshot = acquireSnapshot()) {
             return commitWorkspace(stageRange(snapshot, firstId, count, value));
+        }
+    }
+
+    /** Commits a file of the ids from 0, in descending order, since consecutive ascending keys are found without a read. */
+    void putDescendingFile() {
+        try (PinnedSnapshot snapshot = acquireSnapshot()) {
+            long[] ids = LongStream.iterate(BULK_ROW_COUNT - 1, id -> id >= 0, id -> id - 1)
+                    .toArray();
+            commitWorkspace(stageRows(Workspace.begin(snapshot.getState()), ids, new long[ids.length]));
         }
     }
 

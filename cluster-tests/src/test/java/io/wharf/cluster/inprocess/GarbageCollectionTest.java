@@ -374,6 +374,7 @@ class GarbageCollectionTest extends InProcessCluster {
 
     @Test
     void verifierReportsMissingAndDamagedObjects() {
+        atEtl.putRange(1_000_000, CounterTable.BULK_ROW_COUNT, 1);
         assertThat(verifyStorage().problems()).isEmpty();
         List<String> keys = List.copyOf(listReferencedKeys());
         store.deleteObject(keys.getFirst());

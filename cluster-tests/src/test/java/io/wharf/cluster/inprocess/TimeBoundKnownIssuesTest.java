@@ -85,7 +85,7 @@ class TimeBoundKnownIssuesTest extends InProcessCluster {
 
     /** Storage never answers the first read of a data object. */
     private void assertReadEndsWithItsStatement(Function<CounterTable, Supplier<Object>> createStatement) {
-        startNode("ingest-0").createCounters(DATABASE).putRange(0, CounterTable.BULK_ROW_COUNT, 1);
+        startNode("ingest-0").createCounters(DATABASE).putDescendingFile();
         InProcessNode reader = startNode("science-0");
         CounterTable table = reader.openCounters(DATABASE);
         CompletableFuture<Boolean> readStart = new CompletableFuture<>();

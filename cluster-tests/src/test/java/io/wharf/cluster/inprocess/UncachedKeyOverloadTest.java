@@ -16,11 +16,11 @@ class UncachedKeyOverloadTest extends InProcessCluster {
     @Test
     void refusesTheExcessWrites() {
         InProcessNode owner = startNode("ingest-0");
-        owner.createCounters(DATABASE).putRange(0, CounterTable.BULK_ROW_COUNT, 1);
+        owner.createCounters(DATABASE).putDescendingFile();
         InProcessNode writer = startNode("ingest-1");
         CounterTable table = writer.openCounters(DATABASE);
         Gate indexReads = new Gate();
-        writer.store.injectAlways(FaultyStore.Operation.READ, ".keys", request -> {
+        writer.store.injectAlways(FaultyStore.Operation.READ, ".parquet", request -> {
             indexReads.passGate();
             return request.get();
         });
