@@ -1,5 +1,6 @@
 package io.wharf.common;
 
+import java.util.OptionalLong;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +24,26 @@ public final class Cancellation {
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile @Nullable WharfException reason;
+    private volatile String roleName = "";
+    private volatile OptionalLong deadlineNanos = OptionalLong.empty();
+
+    /** Returns the role whose share of the node the statement uses, or an empty string. */
+    public String getRoleName() {
+        return roleName;
+    }
+
+    public void setRoleName(String roleName) {
+        this.roleName = roleName;
+    }
+
+    /** Returns the {@link System#nanoTime} at which the statement's timeout will cancel it. */
+    public OptionalLong getDeadlineNanos() {
+        return deadlineNanos;
+    }
+
+    public void setDeadlineNanos(OptionalLong deadlineNanos) {
+        this.deadlineNanos = deadlineNanos;
+    }
 
     /** Makes {@link #throwIfCancelled} throw {@code reason}, and runs the listeners. */
     public void cancel(WharfException reason) {

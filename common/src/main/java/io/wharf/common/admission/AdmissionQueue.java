@@ -1,5 +1,11 @@
 package io.wharf.common.admission;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.OptionalLong;
 import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import java.time.Duration;
@@ -8,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Grants a fixed number of permits in order of arrival. It accepts a burst whole, and during an overload refuses new
+ * Grants a fixed number of permits to the roles in equal shares, and within a role in order of arrival. A request that has a deadline waits only
+ * while it can still finish. The queue accepts a burst whole, and during an overload refuses new
  * requests that would wait too long. Those of the burst may wait longer, but not without limit. Thread-safe.
  */
 public final class AdmissionQueue {
@@ -16,7 +23,18 @@ public final class AdmissionQueue {
     static final Duration MAX_ELAPSED_WAIT = Duration.ofMinutes(2);
     private static final int MAX_WAITING_COUNT = 10_000;
 
-    private record Waiter(CompletableFuture<Boolean> grant, long arrivalNanos) {}
+    /** A request needs this many times its role's usual service time before its deadline. */
+    private static final double SERVICE_TIME_MARGIN = 1.5;
+
+    private static final int MIN_WAIT_DIVISOR = 10;
+
+    /** After this wait, a role without a permit gets an additional one if another role holds several. */
+    private static final long MAX_EXCLUSION_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** The role of the permits that a caller releases itself. */
+    private static final String NO_ROLE = "";
+
+    private record Waiter(CompletableFuture<Boolean> grant, String roleName, long arrivalNanos, long maxWaitNanos) {}
 
     private final String resource;
     private final Ticker ticker;
@@ -24,12 +42,14 @@ public final class AdmissionQueue {
     private final Backlog backlog;
     private final ArrayDeque<Waiter> newWaiters = new ArrayDeque<>();
     private final ArrayDeque<Waiter> admittedWaiters = new ArrayDeque<>();
-    private int freeCount;
+    private final Multiset<String> runningRoles = HashMultiset.create();
+    private final ServiceTimes serviceTimes = new ServiceTimes();
+    private final int permitCount;
 
     /** @param resource the noun phrase with which a refusal names a permit */
     public AdmissionQueue(String resource, int permitCount, DelayLimits limits, Ticker ticker) {
         this.resource = resource;
-        this.freeCount = permitCount;
+        this.permitCount = permitCount;
         this.limits = limits;
         this.ticker = ticker;
         this.backlog = new Backlog(limits, ticker);
@@ -41,13 +61,23 @@ public final class AdmissionQueue {
      * @param isAdmitted whether the work continues a query that has started, and so goes first and is never refused
      */
     public void runWithPermit(boolean isAdmitted, Cancellation cancellation, Runnable work) {
-        awaitGrant(requestPermit(isAdmitted), cancellation);
+        String roleName = cancellation.getRoleName();
+        OptionalLong deadlineNanos = cancellation.getDeadlineNanos();
+        awaitGrant(requestPermit(isAdmitted, roleName, deadlineNanos.isPresent() ? deadlineNanos.getAsLong() - System.nanoTime() : Long.MAX_VALUE), cancellation);
+        long startNanos = ticker.read();
         try {
             cancellation.throwIfCancelled();
             work.run();
         } finally {
-            releasePermit();
+            if (!isAdmitted) {
+                recordServiceTime(roleName, ticker.read() - startNanos);
+            }
+            releasePermit(roleName);
         }
+    }
+
+    synchronized void recordServiceTime(String roleName, long nanos) {
+        serviceTimes.recordTime(roleName, nanos);
     }
 
     /** Waits at most {@code timeout} for a permit, which the caller then releases, or throws 53000. */
@@ -63,25 +93,55 @@ public final class AdmissionQueue {
 
     /** Takes a permit, which the caller then releases, if one is free. No request waits then. */
     public synchronized boolean tryAcquirePermit() {
-        boolean isFree = freeCount > 0;
-        freeCount -= isFree ? 1 : 0;
-        return isFree;
+        return runningRoles.size() < permitCount && runningRoles.add(NO_ROLE);
     }
 
-    public synchronized void releasePermit() {
+    public void releasePermit() {
+        releasePermit(NO_ROLE);
+    }
+
+    synchronized void releasePermit(String roleName) {
         backlog.recordLength(newWaiters.size());
-        while (!admittedWaiters.isEmpty()) {
-            if (admittedWaiters.remove().grant.complete(true)) {
+        runningRoles.remove(roleName);
+        while (runningRoles.size() < permitCount && !admittedWaiters.isEmpty()) {
+            grantPermit(admittedWaiters.remove());
+        }
+        while (runningRoles.size() < permitCount && !newWaiters.isEmpty()) {
+            startWaiter(findNextWaiter());
+        }
+    }
+
+    /** Returns the first waiter of those whose role holds the fewest permits. */
+    private Waiter findNextWaiter() {
+        return Collections.min(newWaiters, Comparator.comparingInt(waiter -> runningRoles.count(waiter.roleName)));
+    }
+
+    private void startWaiter(Waiter waiter) {
+        newWaiters.remove(waiter);
+        if (ticker.read() - waiter.arrivalNanos > waiter.maxWaitNanos) {
+            waiter.grant.complete(false);
+        } else if (grantPermit(waiter)) {
+            backlog.recordDepartures(1);
+        }
+    }
+
+    /** Returns false if the waiter has given up. */
+    @CanIgnoreReturnValue
+    private boolean grantPermit(Waiter waiter) {
+        return waiter.grant.complete(true) && runningRoles.add(waiter.roleName);
+    }
+
+    /** A running query cannot be suspended, so the roles that its role excludes exceed the limit, to at most twice the permits. */
+    private void startExcludedRoles() {
+        while (!newWaiters.isEmpty()
+                && runningRoles.size() < 2 * permitCount
+                && runningRoles.size() > runningRoles.elementSet().size()) {
+            Waiter waiter = findNextWaiter();
+            if (runningRoles.contains(waiter.roleName) || ticker.read() - waiter.arrivalNanos < MAX_EXCLUSION_NANOS) {
                 return;
             }
+            startWaiter(waiter);
         }
-        while (!newWaiters.isEmpty()) {
-            if (newWaiters.remove().grant.complete(true)) {
-                backlog.recordDepartures(1);
-                return;
-            }
-        }
-        freeCount++;
     }
 
     /** Refuses the newest requests of a burst, as far as they would wait too long, and those that have. Call it periodically. */
@@ -92,24 +152,52 @@ public final class AdmissionQueue {
                 && backlog.estimateDelayNanos(newWaiters.size()) > MAX_EXPECTED_BURST_WAIT.toNanos()) {
             newWaiters.removeLast().grant.complete(false);
         }
-        while (!newWaiters.isEmpty()
-                && ticker.read() - newWaiters.getFirst().arrivalNanos > MAX_ELAPSED_WAIT.toNanos()) {
-            newWaiters.remove().grant.complete(false);
+        long nowNanos = ticker.read();
+        for (Waiter waiter : newWaiters) {
+            if (nowNanos - waiter.arrivalNanos > waiter.maxWaitNanos) {
+                waiter.grant.complete(false);
+            }
         }
+        removeFinishedWaiters();
+        startExcludedRoles();
     }
 
-    /** Returns whether the request gets a permit, which the caller then releases. */
-    synchronized CompletableFuture<Boolean> requestPermit(boolean isAdmitted) {
-        if (!isAdmitted && (!backlog.tryAdmit(newWaiters.size()) || newWaiters.size() >= MAX_WAITING_COUNT)) {
+    CompletableFuture<Boolean> requestPermit(boolean isAdmitted) {
+        return requestPermit(isAdmitted, NO_ROLE, Long.MAX_VALUE);
+    }
+
+    /** Returns whether the request gets a permit, which the caller then releases. {@code remainingNanos} is the time until its deadline. */
+    synchronized CompletableFuture<Boolean> requestPermit(boolean isAdmitted, String roleName, long remainingNanos) {
+        int aheadCount = countWaiters(roleName);
+        // The backlog of one role does not refuse another that has nothing waiting.
+        boolean isRefused = !isAdmitted && ((!backlog.tryAdmit(newWaiters.size()) && aheadCount > 0) || newWaiters.size() >= MAX_WAITING_COUNT);
+        if (isRefused) {
             return CompletableFuture.completedFuture(false);
         }
-        if (freeCount > 0) {
-            freeCount--;
-            return CompletableFuture.completedFuture(true);
+        if (runningRoles.size() < permitCount) {
+            return CompletableFuture.completedFuture(runningRoles.add(roleName));
+        }
+        long maxWaitNanos = MAX_ELAPSED_WAIT.toNanos();
+        long serviceNanos = serviceTimes.estimateNanos(roleName);
+        if (!isAdmitted && serviceNanos > 0) {
+            long slackNanos = remainingNanos - (long) (SERVICE_TIME_MARGIN * (double) serviceNanos);
+            if (aheadCount > 0 && serviceNanos / permitCount * aheadCount > slackNanos) {
+                return CompletableFuture.completedFuture(false);
+            }
+            // A query can be far cheaper than its role's others, so it always may wait a little.
+            maxWaitNanos = Math.min(maxWaitNanos, Math.max(slackNanos, remainingNanos / MIN_WAIT_DIVISOR));
         }
         CompletableFuture<Boolean> grant = new CompletableFuture<>();
-        (isAdmitted ? admittedWaiters : newWaiters).add(new Waiter(grant, ticker.read()));
+        (isAdmitted ? admittedWaiters : newWaiters).add(new Waiter(grant, roleName, ticker.read(), maxWaitNanos));
         return grant;
+    }
+
+    private int countWaiters(String roleName) {
+        int count = 0;
+        for (Waiter waiter : newWaiters) {
+            count += waiter.roleName.equals(roleName) ? 1 : 0;
+        }
+        return count;
     }
 
     private void awaitGrant(CompletableFuture<Boolean> grant, Cancellation cancellation) {

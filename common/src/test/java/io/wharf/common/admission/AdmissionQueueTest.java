@@ -1,5 +1,7 @@
 package io.wharf.common.admission;
 
+import java.util.Map;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -63,6 +65,65 @@ class AdmissionQueueTest {
         nowNanos++;
         queue.refuseExcessRequests();
         assertThat(waiters).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
+    }
+
+    @Test
+    void completesItsCapacityOfRequestsWithDeadlinesAtTwentyTimesThatRate() {
+        long serviceNanos = Duration.ofSeconds(1).toNanos();
+        long timeoutNanos = 4 * serviceNanos;
+        queue.releasePermit();
+        Map<CompletableFuture<Boolean>, Long> deadlines = new HashMap<>();
+        long startNanos = 0;
+        long endNanos = -1;
+        int completedCount = 0;
+        for (; nowNanos < 200 * serviceNanos; nowNanos += serviceNanos / 20) {
+            if (nowNanos == endNanos) {
+                completedCount += endNanos - startNanos == serviceNanos ? 1 : 0;
+                queue.recordServiceTime("analyst", endNanos - startNanos);
+                queue.releasePermit("analyst");
+            }
+            deadlines.put(queue.requestPermit(false, "analyst", timeoutNanos), nowNanos + timeoutNanos);
+            queue.refuseExcessRequests();
+            for (var request : deadlines.entrySet()) {
+                if (request.getKey().getNow(false)) {
+                    startNanos = nowNanos;
+                    endNanos = Math.clamp(request.getValue(), nowNanos + serviceNanos / 20, nowNanos + serviceNanos);
+                } else if (nowNanos >= request.getValue()) {
+                    request.getKey().complete(false);
+                }
+            }
+            deadlines.keySet().removeIf(CompletableFuture::isDone);
+        }
+        assertThat(completedCount).isGreaterThan(180);
+    }
+
+    @Test
+    void acceptsTheBurstThatCanFinishBeforeItsDeadline() {
+        queue.recordServiceTime("analyst", 1000);
+        List<CompletableFuture<Boolean>> burst = Stream.generate(() -> queue.requestPermit(false, "analyst", 100_000)).limit(200).toList();
+        assertThat(burst.subList(0, 99)).noneMatch(CompletableFuture::isDone);
+        assertThat(burst.subList(99, 200)).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
+    }
+
+    @Test
+    void sharesThePermitsAmongRoles() {
+        AdmissionQueue shared = new AdmissionQueue("a permit", 2, DelayLimits.createBatch(8), new Ticker() {
+            @Override
+            public long read() {
+                return nowNanos;
+            }
+        });
+        List<CompletableFuture<Boolean>> runaways = Stream.generate(() -> shared.requestPermit(false, "runaway", Long.MAX_VALUE)).limit(5).toList();
+        List<CompletableFuture<Boolean>> others = Stream.of("first", "first", "second", "third")
+                .map(role -> shared.requestPermit(false, role, Long.MAX_VALUE)).toList();
+
+        nowNanos += Duration.ofSeconds(1).toNanos();
+        shared.refuseExcessRequests();
+        assertThat(others).extracting(grant -> grant.getNow(false)).containsExactly(true, false, true, false);
+
+        List.of("first", "second", "runaway").forEach(shared::releasePermit);
+        assertThat(others).extracting(grant -> grant.getNow(false)).containsExactly(true, true, true, false);
+        assertThat(runaways.subList(2, 5)).noneMatch(CompletableFuture::isDone);
     }
 
     private List<CompletableFuture<Boolean>> requestPermits(int count) {

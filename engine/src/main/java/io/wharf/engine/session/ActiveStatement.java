@@ -1,5 +1,6 @@
 package io.wharf.engine.session;
 
+import java.util.OptionalLong;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
@@ -65,6 +66,7 @@ final class ActiveStatement {
     private @Nullable ScheduledFuture<?> scheduleTimeout(long timeoutMillis, Cancellation cancellation) {
         long delayNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - preparationNanos;
         preparationNanos = 0;
+        cancellation.setDeadlineNanos(timeoutMillis == 0 ? OptionalLong.empty() : OptionalLong.of(System.nanoTime() + delayNanos));
         return timeoutMillis == 0
                 ? null
                 : timer.schedule(() -> cancelWork(cancellation, "statement timeout"), delayNanos, TimeUnit.NANOSECONDS);

@@ -108,6 +108,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
         this.context =
                 new StatementContext(session, statement.convertParameters(parameters), cancellation, batchContext);
         this.planContext = context;
+        cancellation.setRoleName(session.userName);
         this.transaction = session.transactions.getTransaction();
     }
 
