@@ -33,3 +33,7 @@ It started 12 s after the load, before maintenance had merged the load's runs. *
   older snapshots, whose runs were built again, so the backlog fed itself. A run at a twentieth of the rate had shown nothing of this.
 - No query was refused, because projections passed no admission.
 - The bytes of an answer followed the number of runs: 5 KB for a customer on a merged table of 10 million rows, and 160 KB with 120 runs.
+
+## The second run
+
+The question: with those three causes addressed, does the reference load hold, and what limits it next? It has a second maintenance node.

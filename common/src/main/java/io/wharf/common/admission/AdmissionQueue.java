@@ -1,15 +1,15 @@
 package io.wharf.common.admission;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.OptionalLong;
-import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -63,7 +63,12 @@ public final class AdmissionQueue {
     public void runWithPermit(boolean isAdmitted, Cancellation cancellation, Runnable work) {
         String roleName = cancellation.getRoleName();
         OptionalLong deadlineNanos = cancellation.getDeadlineNanos();
-        awaitGrant(requestPermit(isAdmitted, roleName, deadlineNanos.isPresent() ? deadlineNanos.getAsLong() - System.nanoTime() : Long.MAX_VALUE), cancellation);
+        awaitGrant(
+                requestPermit(
+                        isAdmitted,
+                        roleName,
+                        deadlineNanos.isPresent() ? deadlineNanos.getAsLong() - System.nanoTime() : Long.MAX_VALUE),
+                cancellation);
         long startNanos = ticker.read();
         try {
             cancellation.throwIfCancelled();
@@ -170,7 +175,8 @@ public final class AdmissionQueue {
     synchronized CompletableFuture<Boolean> requestPermit(boolean isAdmitted, String roleName, long remainingNanos) {
         int aheadCount = countWaiters(roleName);
         // The backlog of one role does not refuse another that has nothing waiting.
-        boolean isRefused = !isAdmitted && ((!backlog.tryAdmit(newWaiters.size()) && aheadCount > 0) || newWaiters.size() >= MAX_WAITING_COUNT);
+        boolean isRefused = !isAdmitted
+                && ((!backlog.tryAdmit(newWaiters.size()) && aheadCount > 0) || newWaiters.size() >= MAX_WAITING_COUNT);
         if (isRefused) {
             return CompletableFuture.completedFuture(false);
         }

@@ -1,12 +1,12 @@
 package io.wharf.common.admission;
 
-import java.util.Map;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -100,7 +100,9 @@ class AdmissionQueueTest {
     @Test
     void acceptsTheBurstThatCanFinishBeforeItsDeadline() {
         queue.recordServiceTime("analyst", 1000);
-        List<CompletableFuture<Boolean>> burst = Stream.generate(() -> queue.requestPermit(false, "analyst", 100_000)).limit(200).toList();
+        List<CompletableFuture<Boolean>> burst = Stream.generate(() -> queue.requestPermit(false, "analyst", 100_000))
+                .limit(200)
+                .toList();
         assertThat(burst.subList(0, 99)).noneMatch(CompletableFuture::isDone);
         assertThat(burst.subList(99, 200)).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(false));
     }
@@ -113,9 +115,13 @@ class AdmissionQueueTest {
                 return nowNanos;
             }
         });
-        List<CompletableFuture<Boolean>> runaways = Stream.generate(() -> shared.requestPermit(false, "runaway", Long.MAX_VALUE)).limit(5).toList();
+        List<CompletableFuture<Boolean>> runaways = Stream.generate(
+                        () -> shared.requestPermit(false, "runaway", Long.MAX_VALUE))
+                .limit(5)
+                .toList();
         List<CompletableFuture<Boolean>> others = Stream.of("first", "first", "second", "third")
-                .map(role -> shared.requestPermit(false, role, Long.MAX_VALUE)).toList();
+                .map(role -> shared.requestPermit(false, role, Long.MAX_VALUE))
+                .toList();
 
         nowNanos += Duration.ofSeconds(1).toNanos();
         shared.refuseExcessRequests();

@@ -1,11 +1,11 @@
 package io.wharf.engine.session;
 
-import java.util.OptionalLong;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.sql.system.CatalogMemory;
+import java.util.OptionalLong;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -66,7 +66,8 @@ final class ActiveStatement {
     private @Nullable ScheduledFuture<?> scheduleTimeout(long timeoutMillis, Cancellation cancellation) {
         long delayNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - preparationNanos;
         preparationNanos = 0;
-        cancellation.setDeadlineNanos(timeoutMillis == 0 ? OptionalLong.empty() : OptionalLong.of(System.nanoTime() + delayNanos));
+        cancellation.setDeadlineNanos(
+                timeoutMillis == 0 ? OptionalLong.empty() : OptionalLong.of(System.nanoTime() + delayNanos));
         return timeoutMillis == 0
                 ? null
                 : timer.schedule(() -> cancelWork(cancellation, "statement timeout"), delayNanos, TimeUnit.NANOSECONDS);

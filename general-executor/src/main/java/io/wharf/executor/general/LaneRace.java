@@ -67,8 +67,8 @@ final class LaneRace {
     /** The result also serves the later reads of rows, so its listener lasts as long as the statement. */
     private static Cancellation deriveCancellation(Cancellation statement) {
         Cancellation derived = new Cancellation();
-derived.setRoleName(statement.getRoleName());
-derived.setDeadlineNanos(statement.getDeadlineNanos());
+        derived.setRoleName(statement.getRoleName());
+        derived.setDeadlineNanos(statement.getDeadlineNanos());
         var _ = statement.addListener(() -> {
             try {
                 statement.throwIfCancelled();

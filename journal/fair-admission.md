@@ -1,0 +1,32 @@
+# Admitting large queries by deadline and role
+
+## Problem
+
+The general executor granted permits in order of arrival. Under overload, each query started just before its timeout and was cancelled while it ran. Two runaway joins of one role held every permit.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| Serve the newest waiter first | On paper only. It needs no estimate, but starves the start of a burst that could have finished |
+| Estimate each query from its plan | There is no cost model yet |
+| **The lower median of the role's last nine service times** | Chosen. A mean would let one runaway refuse the role's cheap queries |
+
+DuckDB cannot suspend a query, so a fair order is not enough against runaways. An excluded role therefore exceeds the limit, which is allowed only while another role holds several permits.
+
+## Measurements
+
+One node and its storage on 4 cores. Aggregates of 24 million rows whose constants never repeat arrived for 20 s at 20 times the capacity of about 2 a second, with a timeout of 4 s. Three alternating runs.
+
+| | Before | After |
+|---|---|---|
+| Completed, as a share of the capacity until the last answer | 23, 30 and 29% | 82, 82 and 81% |
+| Timeouts | 411, 352, 409 | 0, 0, 1 |
+| Another role's query of about 1 s, beside 2 runaway joins | Timeout after 8 s | 3.8, 3.3, 5.5 s |
+| Beside 8 | Timeout after 8 s | 4.2, 4.6, 5.3 s |
+
+## What remains
+
+- A query without a timeout has no deadline, and the older limits apply.
+- The tasks of a distributed query carry their role, but not the deadline, and are admitted one by one.
+- The runaways keep two thirds of the worker's threads. Bulk writes and the local executor do not know roles.
