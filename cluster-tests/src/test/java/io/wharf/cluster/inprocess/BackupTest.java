@@ -187,7 +187,7 @@ class BackupTest extends InProcessCluster {
     }
 
     private void addDataFiles() {
-        for (int index = 0; index < 3; index++) {
+        for (int index = 0; index < 5; index++) {
             CounterTable table = owner.createCounters("other" + index);
             table.putCounter(index, index);
             table.compactTable();

@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,7 +71,7 @@ class AdmissionQueueTest {
         long serviceNanos = Duration.ofSeconds(1).toNanos();
         long timeoutNanos = 4 * serviceNanos;
         queue.releasePermit();
-        Map<CompletableFuture<Boolean>, Long> deadlines = new HashMap<>();
+        IdentityHashMap<CompletableFuture<Boolean>, Long> deadlines = new IdentityHashMap<>();
         long startNanos = 0;
         long endNanos = -1;
         int completedCount = 0;
