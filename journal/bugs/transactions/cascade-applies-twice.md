@@ -11,3 +11,9 @@
 **Cost.** If foreign keys share a column, the keys of the cascaded rows count toward the heap for uncommitted writes.
 
 **Test.** `UpdateCascadeTest`.
+
+## Two writes in one statement
+
+`WITH w AS (UPDATE tenants SET id = id + 1) UPDATE products SET id = id + 1` gave an order another product, or was 23503. The tenants' cascade changed the
+orders first, so they no longer matched the old keys of their products. The actions of a write whose table has more renumbered ancestors in the statement now finish first.
+A randomized check that each child keeps the parent with its immutable id found this, and nothing in statements with one write.

@@ -24,6 +24,19 @@ class UpdateCascadeTest extends EngineTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"WITH w AS (%1$s) %2$s", "WITH w AS (%2$s) %1$s"})
+    void followsWritesOfParentAndGrandparent(String template) {
+        local.execute("""
+                CREATE TABLE products (account_id bigint REFERENCES accounts ON UPDATE CASCADE, id int, name text, PRIMARY KEY (account_id, id));
+                CREATE TABLE orders (account_id bigint REFERENCES accounts ON UPDATE CASCADE, product_id int, name text,
+                    FOREIGN KEY (account_id, product_id) REFERENCES products ON UPDATE CASCADE);
+                INSERT INTO products VALUES (1, 0, 'a'), (1, 1, 'b'), (2, 1, 'c');
+                INSERT INTO orders VALUES (1, 1, 'b'), (2, 1, 'c')""");
+        local.execute(template.formatted("UPDATE accounts SET id = id + 1", "UPDATE products SET id = id + 1 WHERE account_id = 1"));
+        assertThat(local.query("SELECT concat(account_id, product_id, name) FROM orders ORDER BY name")).containsExactly("22b", "31c");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"3 - id", "id + 1", "id + 100"})
     void endsInACycle(String newKey) {
         local.execute("""

@@ -14,6 +14,11 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.reference.ReferenceSnapshot;
 import io.wharf.table.write.Workspace;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -92,14 +97,57 @@ final class ReferentialActions {
         for (AppliedWrite applied : statementWrites) {
             addWrite(applied, applied.changedKeys == null ? Set.of() : applied.changedKeys.listReferencedColumnIds());
         }
+        // A cascade from an ancestor would change the children's keys before they have followed the write of their parent.
+        SortedMap<Long, List<PendingWrite>> writesByAncestorCount = new TreeMap<>(Comparator.reverseOrder());
+        for (PendingWrite pending = pendingWrites.poll(); pending != null; pending = pendingWrites.poll()) {
+            writesByAncestorCount
+                    .computeIfAbsent(countRenumberedAncestors(pending.applied, statementWrites), _ -> new ArrayList<>())
+                    .add(pending);
+        }
         try {
-            for (PendingWrite pending = pendingWrites.poll(); pending != null; pending = pendingWrites.poll()) {
-                runWriteActions(pending.applied, pending.movedColumns);
+            for (List<PendingWrite> writes : writesByAncestorCount.values()) {
+                pendingWrites.addAll(writes);
+                for (PendingWrite pending = pendingWrites.poll(); pending != null; pending = pendingWrites.poll()) {
+                    runWriteActions(pending.applied, pending.movedColumns);
+                }
             }
             return workspace;
         } finally {
             reservation.finishRun();
         }
+    }
+
+    /** Counts the other tables of {@code statementWrites} whose changed keys cascade into a referenced key of the table of {@code applied}. */
+    private static long countRenumberedAncestors(AppliedWrite applied, List<AppliedWrite> statementWrites) {
+        long tableId = applied.write.table().id();
+        return statementWrites.stream()
+                .filter(other -> other.changedKeys != null && other.write.table().id() != tableId)
+                .map(other -> other.write.table().id())
+                .distinct()
+                .filter(otherId -> listCascadedParents(otherId, applied.after.getCatalog()).contains(tableId))
+                .count();
+    }
+
+    /** Returns the tables in which an update of a key of {@code tableId} can change a referenced column. */
+    private static Set<Long> listCascadedParents(long tableId, SchemaCatalog catalog) {
+        Set<Long> parentIds = new HashSet<>();
+        Queue<Long> unvisitedIds = new ArrayDeque<>(List.of(tableId));
+        while (!unvisitedIds.isEmpty()) {
+            long parentId = unvisitedIds.remove();
+            for (TableReference reference : catalog.listReferences(parentId)) {
+                ForeignKey key = reference.key();
+                long childId = reference.child().id();
+                if (key.parentId() == parentId
+                        && key.onUpdate() == ForeignKey.Action.CASCADE
+                        && catalog.listReferences(childId).stream()
+                                .anyMatch(next -> next.key().parentId() == childId
+                                        && !Collections.disjoint(next.key().parentColumnIds(), key.columnIds()))
+                        && parentIds.add(childId)) {
+                    unvisitedIds.add(childId);
+                }
+            }
+        }
+        return parentIds;
     }
 
     private void addWrite(AppliedWrite applied, Set<Integer> movingColumnIds) {
