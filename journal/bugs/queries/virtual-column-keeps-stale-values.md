@@ -5,6 +5,7 @@
 **Symptom.** A `VIRTUAL` column differs from its expression:
 
 - Its table is not [among the checked ones](virtual-column-blocks-other-roles.md), and `ADD VALUE` changes its result, or DDL redirects a name in a string body.
+- `DROP FUNCTION ... CASCADE` removes a function that a string body calls, and another overload takes its place. This also affects the user's own tables.
 - A new table shadows the name in a string body's `regclass` literal.
 - An overload commits while the transaction that adds the column is open, or [the reverse](virtual-column-misses-redirected-name.md).
 

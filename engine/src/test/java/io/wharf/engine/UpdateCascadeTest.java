@@ -32,8 +32,10 @@ class UpdateCascadeTest extends EngineTestBase {
                     FOREIGN KEY (account_id, product_id) REFERENCES products ON UPDATE CASCADE);
                 INSERT INTO products VALUES (1, 0, 'a'), (1, 1, 'b'), (2, 1, 'c');
                 INSERT INTO orders VALUES (1, 1, 'b'), (2, 1, 'c')""");
-        local.execute(template.formatted("UPDATE accounts SET id = id + 1", "UPDATE products SET id = id + 1 WHERE account_id = 1"));
-        assertThat(local.query("SELECT concat(account_id, product_id, name) FROM orders ORDER BY name")).containsExactly("22b", "31c");
+        local.execute(template.formatted(
+                "UPDATE accounts SET id = id + 1", "UPDATE products SET id = id + 1 WHERE account_id = 1"));
+        assertThat(local.query("SELECT concat(account_id, product_id, name) FROM orders ORDER BY name"))
+                .containsExactly("22b", "31c");
     }
 
     @ParameterizedTest

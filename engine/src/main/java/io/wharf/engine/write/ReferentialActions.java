@@ -17,13 +17,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -97,7 +97,8 @@ final class ReferentialActions {
         for (AppliedWrite applied : statementWrites) {
             addWrite(applied, applied.changedKeys == null ? Set.of() : applied.changedKeys.listReferencedColumnIds());
         }
-        // A cascade from an ancestor would change the children's keys before they have followed the write of their parent.
+        // A cascade from an ancestor would change the children's keys before they have followed the write of their
+        // parent.
         SortedMap<Long, List<PendingWrite>> writesByAncestorCount = new TreeMap<>(Comparator.reverseOrder());
         for (PendingWrite pending = pendingWrites.poll(); pending != null; pending = pendingWrites.poll()) {
             writesByAncestorCount
@@ -121,10 +122,12 @@ final class ReferentialActions {
     private static long countRenumberedAncestors(AppliedWrite applied, List<AppliedWrite> statementWrites) {
         long tableId = applied.write.table().id();
         return statementWrites.stream()
-                .filter(other -> other.changedKeys != null && other.write.table().id() != tableId)
+                .filter(other ->
+                        other.changedKeys != null && other.write.table().id() != tableId)
                 .map(other -> other.write.table().id())
                 .distinct()
-                .filter(otherId -> listCascadedParents(otherId, applied.after.getCatalog()).contains(tableId))
+                .filter(otherId ->
+                        listCascadedParents(otherId, applied.after.getCatalog()).contains(tableId))
                 .count();
     }
 
