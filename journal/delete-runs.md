@@ -98,7 +98,14 @@ the page table with bit counts, without branches. Dense pages and tables are now
 | A word of a scan, 10% | 1.1 to 1.3 ns | 2.7 ns | 1.4 ns | 9 ns |
 | Delete one row, 10% | 210 to 410 ns | 1,225 ns | 211 ns | 310 ns |
 
-Decoding one page of 6 KB takes 50 µs.
+Decoding one page of 6 KB takes 50 µs. A commit that deletes 100 scattered rows of 20 files in the heap, in three alternating runs of each release:
+
+| | 0.6 | At first | With plain loops over dense pages |
+|---|---|---|---|
+| Writer | 51 to 63 µs | 102 to 113 µs | 64 to 93 µs |
+| Owner, check and application | 27 to 35 µs | 41 to 52 µs | 43 to 55 µs |
+
+That is about 0.04 cores more at ten times the reference ingest. The cached job itself was only run at a fifth of its load, with every answer right; **its latency at ten times was not measured.**
 
 ### Large statements
 
@@ -107,6 +114,13 @@ so deletes in random order leave a logarithmic number of layers.
 
 A `DELETE` whose condition holds for both bounds of a file marks all of its rows without reading it. A form without a page, "all rows", would save
 reading and writing 95 KB a file. It was left out because it is not disjoint from the other parts, and needs its own case in every rule.
+
+### Found by crossing features
+
+- The check of a projection delta counted only a clone's inline positions, and refused the clone of a table with layers.
+- `DROP` of a partition reads the snapshot from before its schema change, and so deleted the rows of whole files twice.
+- The cached translation of a mask to index order keeps an old mask without a pin, whose layers can be collected. It now starts again. Summaries already survived such failures.
+- An Iceberg publication hashed every mask, which would now read all of them. It compares the definition version and the count first.
 
 ## Measurements
 
@@ -119,6 +133,8 @@ All on 4 shared cores of an overloaded machine, one run each. Bytes are reliable
 | Sustained ingest of 160 million rows, with updates of 2% of the newest rows and 0.2% of all (`measureSustainedIngest`): accounted metadata | 0.44 bytes a row, so 70 MB | 6.4 to 8.0 MB from 32 million rows on. The part that cannot be folded grew by 0.0019 bytes a row |
 | The same: a full checkpoint without the tail | It grew from 18 to 78 MB in 20 million rows, with the tail | 2.2 to 3.2 MB, not growing. Recent deletes were up to 0.4 MB of it |
 | 200,000 synthetic files with stored ids and two layers (`measureManyFiles`): live heap of the owner, with ZGC | 440,000 bytes a file | 2,739 bytes a file |
+
+A table of 60 million rows with gaps and masks from 0.6 kept its counts and sums through a restart on this release, a bulk delete, `finalize-upgrade` and updates, and passed `verify`.
 
 **The target of 0.002 bytes a row is missed on the real heap: it is 0.0027** for 12 columns and files of a million rows, so 2 million files take 5.5 GB. The accounting is about a quarter too low with
 ZGC's uncompressed references. Commits were no slower with those files than on the empty table, but the machine's noise exceeded any difference. The takeover took 0.6 s, by a node that had already loaded the state.
@@ -164,6 +180,7 @@ The second step meets the heap target and changes only `StoredFile` and `TableSe
 - A bulk write to tens of thousands of files, beside deletes in the same files, cannot finish within a reservation. The owner should hold those deletes itself while it loads their pages, and the file list should be an object.
 - The mask of a file that the same transaction has written stays in the heap, and is inline in the commit.
 - A write inside `WITH` and `SELECT FOR UPDATE` still collect their deleted ids in one set, and get 53000 above 2^31 rows.
+- The mask pages of a bulk write's targets are requested as its rows arrive, not in batches.
 - A query of the light lane waits for a missing page on its own thread.
 - A table with projections still reads the rows of whole files that it deletes. No table can declare a retention.
 - Delete files (`IdDeletes`, `DeleteFile`, `DeleteFileCache`) can go once cluster format version 6 is no longer written. `StoredFile` and `Checkpoint` in `table.state` still do I/O themselves.

@@ -101,16 +101,36 @@ public final class SparseBitmap {
 
     /** Visits the positions that {@code other} lacks, and skips the pages that both share. */
     public void visitDifference(SparseBitmap other, WordVisitor visitor) {
-        for (int pageIndex = findNextPage(0); pageIndex >= 0; pageIndex = findNextPage(pageIndex + 1)) {
-            long[] page = getPage(pageIndex);
-            long[] otherPage = other.getPage(pageIndex);
-            for (long flags = page == otherPage ? 0 : getWordFlags(page); flags != 0; flags &= flags - 1) {
-                int offset = Long.numberOfTrailingZeros(flags);
-                long word = readWord(page, offset) & ~readWord(otherPage, offset);
-
-                if (word != 0) {
-                    visitor.visitWord(pageIndex * WORDS_PER_PAGE + offset, word);
+        if (groups == null && other.groups == null) {
+            long[][] otherPages = other.pages;
+            for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+                long[] otherPage = pageIndex < otherPages.length ? otherPages[pageIndex] : EMPTY_PAGE;
+                if (pages[pageIndex] != otherPage) {
+                    visitPageDifference(pageIndex, pages[pageIndex], otherPage, visitor);
                 }
+            }
+            return;
+        }
+        for (int pageIndex = findNextPage(0); pageIndex >= 0; pageIndex = findNextPage(pageIndex + 1)) {
+            visitPageDifference(pageIndex, getPage(pageIndex), other.getPage(pageIndex), visitor);
+        }
+    }
+
+    private static void visitPageDifference(int pageIndex, long[] page, long[] otherPage, WordVisitor visitor) {
+        long flags = page == otherPage ? 0 : getWordFlags(page);
+        if (flags != 0 && page.length == WORDS_PER_PAGE && otherPage.length == WORDS_PER_PAGE) {
+            flags = 0;
+            for (int offset = 0; offset < WORDS_PER_PAGE; offset++) {
+                if (page[offset] != otherPage[offset]) {
+                    flags |= 1L << offset;
+                }
+            }
+        }
+        for (; flags != 0; flags &= flags - 1) {
+            int offset = Long.numberOfTrailingZeros(flags);
+            long word = readWord(page, offset) & ~readWord(otherPage, offset);
+            if (word != 0) {
+                visitor.visitWord(pageIndex * WORDS_PER_PAGE + offset, word);
             }
         }
     }
