@@ -148,9 +148,11 @@ final class PartWriter {
         int count = maxCount;
         for (ColumnVector column : columns) {
             if (column instanceof BytesVector strings) {
+                // A large value must start a leaf. At the end of one, it would be encoded again for each entry before
+                // it.
                 int[] offsets = strings.getOffsets();
                 count = Entries.findFirst(
-                        1, count, index -> offsets[start + index] - offsets[start] > MAX_LEAF_STRING_BYTES);
+                        1, count, index -> offsets[start + index + 1] - offsets[start] > MAX_LEAF_STRING_BYTES);
             }
         }
         return count;
