@@ -69,6 +69,10 @@ public final class SimulatedJdk {
         return Scheduler.getCurrent().random.nextLong();
     }
 
+    public static int nextInt(ThreadLocalRandom receiver) {
+        return Scheduler.getCurrent().random.nextInt();
+    }
+
     public static int nextInt(ThreadLocalRandom receiver, int bound) {
         return Scheduler.getCurrent().random.nextInt(bound);
     }

@@ -45,7 +45,18 @@ final class HedgedReads {
             AtomicBoolean isHedged,
             Runnable startHedge,
             BooleanSupplier waiter,
-            Runnable abort) {}
+            Runnable abort) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof RunningRead read && isHedged.equals(read.isHedged);
+        }
+
+        /** Identity hashes would make the order of hedges differ between two simulations of one seed. */
+        @Override
+        public int hashCode() {
+            return Long.hashCode(startNanos);
+        }
+    }
 
     private final Set<RunningRead> runningReads = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isTimerScheduled = new AtomicBoolean();

@@ -27,7 +27,7 @@ public final class StoredSetWriter {
     private record PendingSet(StoredSetRecord.Builder record, Consumer<StoredSetRecord> receiver) {}
 
     private final Function<ByteBuffer, ObjectReference> uploader;
-    private final int checksumSeed = (int) ThreadLocalRandom.current().nextLong();
+    private final int checksumSeed = ThreadLocalRandom.current().nextInt();
     private final List<PendingSet> pendingSets = new ArrayList<>();
     private ByteWriter content = new ByteWriter(MIN_PAGE_BYTES);
 
