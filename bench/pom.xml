@@ -40,7 +40,6 @@
       <!-- The driver's classes carry these annotations, and javac warns without them. -->
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
-      <version>3.55.1</version>
     </dependency>
     <dependency>
       <groupId>org.duckdb</groupId>
