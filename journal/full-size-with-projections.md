@@ -36,4 +36,27 @@ It started 12 s after the load, before maintenance had merged the load's runs. *
 
 ## The second run
 
-The question: with those three causes addressed, does the reference load hold, and what limits it next? It has a second maintenance node.
+The question: with those three causes addressed, does the reference load hold, and what limits it next? It has a second maintenance node and 22 storage nodes, and began 277 s after the load.
+
+**It holds with 20% updates.** [Benchmarks](../docs/benchmarks.md#on-a-billion-rows) has the latencies and bytes. Steal was 1 to 9% on the serving nodes.
+
+| Phase | Took | Limit | Half, 90%, last | The machines | Why the last were last |
+|---|---|---|---|---|---|
+| Load, 11 machines | 180 s | 35 s over 11 links | 135, 170, 180 s | 54% user, 17% kernel, 5% steal, 24% idle | Two also merged runs, and one had 23% steal |
+| Merging the load's runs, 2 machines | The projections ended with 6 and 21 objects. The B-tree had 67 runs after 277 s, and 72 objects after the run | 100 s on two links | Not recorded | 58% user, 19% kernel, 5% steal, 17% idle | One machine merged the B-tree during the whole run, and the other was idle |
+| `MERGE`, 2 machines | 8.1 s, 2.2 GB received | 3.5 s | Not recorded | 45% user, 11% kernel, 43% idle | |
+
+- A search by tracking code fetched 199 KB, half of all dashboard bytes, because it reads a page of each of the 67 runs. The other answers averaged 22 KB.
+- Inserts have a p99 of 19 to 32 ms, and upserts of 163 to 199 ms, on nodes that are 80% idle. So an upsert waits, for serial reads or behind other upserts. Waits of virtual threads were not recorded.
+- The `MERGE` coordinator's threads waited 12 s for row slots, 8 s for key slots and 6 s for masks, one kind after the other. Overlapping them is the next step.
+- With all dashboards busy, 5,617 of 93,454 queries were misses. In the second load, whose nodes were warmer, there was none.
+
+### With 80% updates
+
+The same cluster, from a clone of the loaded table. No answer was wrong, and dashboards were unaffected. **Ingest missed its bound, and the `MERGE` ended with 40001** after 129 s.
+
+- Ingest kept its rate, but single upserts took up to 36 s, also before the `MERGE`. The p99 of 10 s ranged from 0.3 to 36 s, while inserts stayed under 190 ms.
+- The two ingest nodes were 49% and 75% idle, and the second received a tenth of the bytes of the first. The suspected cause is that two nodes' batches of upserts conflict on the hot keys, and that one node keeps losing. It was not confirmed.
+- The `MERGE` wrote its rows in 3 to 4 s, and then spent 48 s in catch-ups that did not converge. The client repeated it once, with the same end.
+
+To try: send contended batches to the owner's node or give the oldest one a reservation, and find which part of a catch-up round grows with 18,000 changed old rows a second.
