@@ -74,6 +74,11 @@ public final class AllocationBudget {
         return CURRENT.get().reservation.getTotalBytes();
     }
 
+    /** Returns the exception that ends the enclosing run when it lacks memory or, outside a run, the refusal of {@code account}. */
+    public static RuntimeException createRefusal(MemoryAccount account) {
+        return CURRENT.isBound() ? CURRENT.get().reservation.createFailure.get() : account.createRefusal();
+    }
+
     /** Charges the enclosing run, if any, with {@code byteCount} bytes that hold {@code valueCount} values. */
     public static void chargeBytes(long byteCount, int valueCount) {
         if (CURRENT.isBound()) {

@@ -1,8 +1,10 @@
 package io.wharf.table.projection.run;
 
+import io.wharf.common.AllocationBudget;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
+import java.util.function.Function;
 
 /** The bytes that one operation has charged to an account. One thread at a time uses it. */
 final class Reservation implements AutoCloseable {
@@ -13,24 +15,28 @@ final class Reservation implements AutoCloseable {
     private static final long UNIT_BYTES = 256 << 10;
 
     private final MemoryAccount account;
+    private final Function<MemoryAccount, RuntimeException> createRefusal;
     private long reservedBytes;
 
-    private Reservation(MemoryAccount account) {
+    private Reservation(MemoryAccount account, Function<MemoryAccount, RuntimeException> createRefusal) {
         this.account = account;
+        this.createRefusal = createRefusal;
     }
 
+    /** A refusal ends the enclosing run of an {@link AllocationBudget}, so that its query continues on an executor that can spill. */
     static Reservation openForQuery() {
-        return new Reservation(QUERIES);
+        return new Reservation(QUERIES, AllocationBudget::createRefusal);
     }
 
+    /** A refusal is error 53000. */
     static Reservation openForWriter() {
-        return new Reservation(WRITERS);
+        return new Reservation(WRITERS, MemoryAccount::createRefusal);
     }
 
-    /** Throws 53000 if the account refuses. */
+    /** Throws if the account refuses. */
     void resizeTo(long sizeBytes) {
         if (!tryResizeTo(sizeBytes)) {
-            throw account.createRefusal();
+            throw createRefusal.apply(account);
         }
     }
 
