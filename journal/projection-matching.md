@@ -74,11 +74,13 @@ The lanes are not work-conserving: costly reads get at most half of the cores of
 - That a B-tree with an equality is the more selective index. It is now probed for 1,000 rows.
 - That an aggregate's argument is what the user wrote. The binder wraps a fallible one in its `FILTER`, which hid the declared measure.
 - That the fact table drives a join. In `days LEFT JOIN facts` it is the right side, and an unmatched row counts once with NULLs.
+- That an integer's negation cannot fail. It is 22003 for the type's minimum, which totals hid.
+- That the reader's refusal of memory is an overload. A distinct count of 1.85 million values got 53000 on every try on an idle node of 1 GB. Such a query now goes to the general executor.
 
 ## What remains
 
 - Top-N among all keys, percentiles and distinct counts are computed for each run. A grouping by the key in a projection without a prefix makes the first much cheaper, but none is incremental.
 - `row_number() <= n` for each key, and `DISTINCT ON` without a list of keys, read all rows. `LATERAL ... LIMIT` reads in order.
-- `sum(x / c)`, sums of floats, and `sum(x - y)` of integers read entries unless they are declared, since totals show neither each row's rounding nor its overflow.
+- `sum(x / c)`, sums of floats, and `sum(x - y)` and `sum(-x)` of integers read entries unless they are declared, since totals show neither each row's rounding nor its overflow.
 - A filter on one value of a group reads the totals of all its values.
 - `t <@ tstzrange(...)` and a zone that comes from a joined table give no intervals.

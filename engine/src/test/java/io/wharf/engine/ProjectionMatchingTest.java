@@ -179,6 +179,46 @@ class ProjectionMatchingTest extends ProjectionTestBase {
     }
 
     @Test
+    void reportsTheIntegerOverflowsOfAScan() {
+        local.execute("""
+                CREATE TABLE limits (kind int, tick int, small smallint NOT NULL, medium int NOT NULL, large bigint NOT NULL);
+                INSERT INTO limits VALUES (1, 1, -32768, -2147483648, -9223372036854775808), (1, 2, 5, 5, 5), (2, 3, 7, 7, 7);
+                CREATE INDEX p ON limits USING projection (kind, tick) INCLUDE (small, medium, large)""");
+        String template = "SELECT %s FROM limits WHERE kind = %d";
+        for (String call : List.of(
+                "sum(-small)",
+                "sum(-medium)",
+                "avg(-large)",
+                "count(-medium)",
+                "sum(medium * -1)",
+                "sum(-1 * large)",
+                "sum((-medium)::numeric)",
+                "sum(CASE WHEN kind = 1 THEN -medium ELSE medium END)",
+                "sum(medium * CASE kind WHEN 1 THEN -1 ELSE 1 END)",
+                "sum(medium + -1)",
+                "sum(medium - 1)",
+                "sum(2 * medium)",
+                "sum(medium::smallint)",
+                "sum(large::int)",
+                "sum(medium::numeric(5))")) {
+            local.expectError(template.formatted(call, 1), "22003");
+            assertAnswer(local, template.formatted(call, 2), "p: entries");
+        }
+        for (String call : List.of(
+                "sum(-medium::bigint)",
+                "sum(-large::numeric)",
+                "sum(small * -1)",
+                "sum(medium::bigint * CASE kind WHEN 1 THEN -1 ELSE 1 END)",
+                "sum(large * CASE kind WHEN 1 THEN 1 ELSE 0 END)")) {
+            assertAnswer(local, template.formatted(call, 1), "p: totals");
+        }
+        local.execute(
+                "DROP INDEX p; CREATE INDEX p ON limits USING projection (kind, tick) WITH (measures = 'sum(-medium)')");
+        local.expectError(template.formatted("sum(-medium)", 1), "22003");
+        assertAnswer(local, template.formatted("sum(-medium)", 2), "p: totals");
+    }
+
+    @Test
     void keepsTheRowsThatAPolicyOrAViewHides() {
         local.execute("CREATE ROLE projection_reader LOGIN");
         local.execute("""

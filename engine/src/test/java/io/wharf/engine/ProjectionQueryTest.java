@@ -49,7 +49,7 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "avg(s.charge) FILTER (WHERE s.status <> 'new'), max(CASE s.status WHEN 'done' THEN s.weight END)",
             "sum(s.charge) FILTER (WHERE s.weight > 500), count(*) FILTER (WHERE s.weight > 500)",
             "sum(CASE WHEN s.weight > 500 THEN 1 ELSE 0 END), sum(coalesce(s.charge, 1.5)), sum(s.charge * 1.19)",
-            "sum(CASE WHEN s.status = 'late' THEN -s.charge ELSE s.charge END), avg(s.weight * CASE s.status WHEN 'new' THEN -1 ELSE 1 END)",
+            "sum(CASE WHEN s.status = 'late' THEN -s.charge ELSE s.charge END), avg(s.weight::bigint * CASE s.status WHEN 'new' THEN -1 ELSE 1 END)",
             "count(*) FILTER (WHERE s.at >= {time}), sum(s.charge) FILTER (WHERE s.at <= {time})",
             "count(DISTINCT s.status), min(s.status), bool_or(s.status = 'late'), sum(length(s.status)), sum(s.weight::bigint)");
 

@@ -105,16 +105,20 @@ final class PartialMeasures {
             }
             case Expression.Coalesce(var _, List<Expression> operands)
             when operands.size() == 2 -> deriveWithDefault(kind, operands.getFirst(), operands.getLast());
+            // Totals do not show whether integer arithmetic overflows for a row. Even a negation does, for the minimum.
             case Expression.Call(var function, List<Expression> terms)
             when (function.name().equals("-") || function.name().equals("+"))
                     && isExactNumber(value.type())
-                    && (terms.size() == 1 || value.type().kind() == TypeKind.NUMERIC) ->
+                    && (value.type().kind() == TypeKind.NUMERIC
+                            || (terms.size() == 1 && isWidened(terms.getFirst(), value.type()))) ->
                 deriveTerms(kind, function.name(), terms);
-            // Totals do not show whether a product of integers overflows for a row.
             case Expression.Call(var function, List<Expression> factors)
             when function.name().equals("*")
                     && (value.type().kind() == TypeKind.NUMERIC
-                            || (isExactNumber(value.type()) && factors.stream().anyMatch(PartialMeasures::isSign))) -> {
+                            || (isExactNumber(value.type())
+                                    && (isSafeProduct(factors.getFirst(), factors.getLast(), value.type())
+                                            || isSafeProduct(
+                                                    factors.getLast(), factors.getFirst(), value.type())))) -> {
                 Expression product = deriveProduct(kind, factors.getFirst(), factors.getLast());
                 yield product != null ? product : deriveProduct(kind, factors.getLast(), factors.getFirst());
             }
@@ -243,13 +247,24 @@ final class PartialMeasures {
         return ProjectionColumns.supportsMeasure("sum", type);
     }
 
-    /** Returns whether {@code factor} is -1, 0, 1 or NULL. */
-    private static boolean isSign(Expression factor) {
+    /** Returns whether {@code value} comes from a narrower type than the integer {@code resultType}, so that its negation fits that. */
+    private static boolean isWidened(Expression value, SqlType resultType) {
+        return LosslessCasts.stripCasts(value).type().kind() != resultType.kind();
+    }
+
+    /** Returns whether the values of {@code factor} rule out that its product with {@code value} overflows the integer {@code resultType}. */
+    private static boolean isSafeProduct(Expression value, Expression factor, SqlType resultType) {
+        return isSign(factor, isWidened(value, resultType) ? -1 : 0);
+    }
+
+    /** Returns whether {@code factor} is NULL or an integer from {@code minimum} to 1. */
+    private static boolean isSign(Expression factor, long minimum) {
         return switch (LosslessCasts.stripCasts(factor)) {
             case Expression.Constant constant ->
-                constant.value() == null || (constant.value() instanceof Long value && value >= -1 && value <= 1);
+                constant.value() == null || (constant.value() instanceof Long value && value >= minimum && value <= 1);
             case Expression.Case choice ->
-                isSign(choice.otherwise()) && choice.whens().stream().allMatch(when -> isSign(when.result()));
+                isSign(choice.otherwise(), minimum)
+                        && choice.whens().stream().allMatch(when -> isSign(when.result(), minimum));
             default -> false;
         };
     }
