@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Futures;
 import io.wharf.common.FutureResults;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,6 +173,11 @@ public final class SimulatedJdk {
     /** {@link #newBuilder} has set the executor, which Caffeine allows once. */
     public static <K, V> Caffeine<K, V> executor(Caffeine<K, V> builder, Executor unusedExecutor) {
         return builder;
+    }
+
+    /** The pool is not simulated: it references another copy of Caffeine, and resizes caches on a real thread. */
+    public static <K, V> Cache<K, V> registerCache(MemoryPool unusedPool, MemoryUse unusedUse, Cache<K, V> cache) {
+        return cache;
     }
 
     /** The real method holds a monitor while {@code loader} waits for storage. */

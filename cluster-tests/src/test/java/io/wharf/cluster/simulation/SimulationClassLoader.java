@@ -24,8 +24,11 @@ import org.objectweb.asm.commons.SimpleRemapper;
  * simulated, and whose methods are preemption points. The production source therefore needs no hooks.
  */
 final class SimulationClassLoader extends ClassLoader implements Predicate<StackWalker.StackFrame> {
+    /** It includes Caffeine, because a full cache draws from {@code ThreadLocalRandom} to decide some admissions. */
     private static final String SIMULATED_CLASSES =
-            "io\\.wharf\\.((catalog|commit|table|maintenance|cluster)\\..*|common\\.rpc\\.RpcHandler)";
+            "io\\.wharf\\.((catalog|commit|table|maintenance|cluster)\\..*|common\\.rpc\\.RpcHandler)"
+                    + "|com\\.github\\.benmanes\\.caffeine\\..*";
+
     private static final String PREEMPTIBLE_CLASSES = "io/wharf/(commit(?!/proto)|maintenance)/.*";
     private static final Set<String> OBJECT_METHODS = Set.of("equals", "hashCode", "toString");
     private static final String JDK_REPLACEMENT = Type.getInternalName(SimulatedJdk.class);
