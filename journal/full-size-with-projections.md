@@ -56,7 +56,8 @@ The question: with those three causes addressed, does the reference load hold, a
 The same cluster, from a clone of the loaded table. No answer was wrong, and dashboards were unaffected. **Ingest missed its bound, and the `MERGE` ended with 40001** after 129 s.
 
 - Ingest kept its rate, but single upserts took up to 36 s, also before the `MERGE`. The p99 of 10 s ranged from 0.3 to 36 s, while inserts stayed under 190 ms.
-- The two ingest nodes were 49% and 75% idle, and the second received a tenth of the bytes of the first. The suspected cause is that two nodes' batches of upserts conflict on the hot keys, and that one node keeps losing. It was not confirmed.
+- The two ingest nodes were 49% and 75% idle, and the second received a tenth of the bytes of the first. The suspected cause is that two nodes' batches of upserts conflict on the hot keys, and that one node keeps losing. It was not confirmed by a profile.
+  The code allows it: `WriteCombiner` runs a losing batch again whole and adds the waiting requests to it, so the batch soon outlasts the reservation of 50 ms, while the winner's batches stay small.
 - The `MERGE` wrote its rows in 3 to 4 s, and then spent 48 s in catch-ups that did not converge. The client repeated it once, with the same end.
 
-To try: send contended batches to the owner's node or give the oldest one a reservation, and find which part of a catch-up round grows with 18,000 changed old rows a second.
+To try: run only the conflicting rows of a batch again, or send contended batches to one node. Then find which part of a catch-up round grows with 18,000 changed old rows a second.
