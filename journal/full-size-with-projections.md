@@ -60,4 +60,8 @@ The same cluster, from a clone of the loaded table. No answer was wrong, and das
   The code allows it: `WriteCombiner` runs a losing batch again whole and adds the waiting requests to it, so the batch soon outlasts the reservation of 50 ms, while the winner's batches stay small.
 - The `MERGE` wrote its rows in 3 to 4 s, and then spent 48 s in catch-ups that did not converge. The client repeated it once, with the same end.
 
+**A limit on the batch showed no gain, and was not kept.** After three conflicts of one batch, batches took no further request once their run had lasted 10 ms.
+The test had two ingest nodes on 16 busy cores of one machine, caches of 15 MB, and `--data-set day --rows 20000000 --multiple 1.5 --update-percent 80 --query-factor 0.005`.
+In one run each, the upserts' p99 was 970 ms without the limit and 1,400 ms with it. The waits of tens of seconds did not occur there, so the cause is still open. With cached rows at 1x, the p99 was under 100 ms.
+
 To try: run only the conflicting rows of a batch again, or send contended batches to one node. Then find which part of a catch-up round grows with 18,000 changed old rows a second.
