@@ -7,7 +7,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableSnapshot;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;

@@ -6,7 +6,7 @@ import com.google.common.primitives.Longs;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.MemoryRows;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
 import java.util.ArrayList;

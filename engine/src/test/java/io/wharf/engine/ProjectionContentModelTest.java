@@ -11,7 +11,7 @@ import io.wharf.common.WharfException;
 import io.wharf.table.index.IndexMaintenance.BuildOrder;
 import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.TransactionChanges;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;

@@ -7,7 +7,7 @@ import com.google.common.reflect.Reflection;
 import io.wharf.data.SqlType;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.TableWriter;
 import java.nio.file.Path;

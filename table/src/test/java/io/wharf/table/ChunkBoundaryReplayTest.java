@@ -9,7 +9,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.TransactionChanges;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableSegment;

@@ -17,7 +17,7 @@ import io.wharf.table.index.BulkKeyLookup;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.PrimaryKeyRuns;
 import io.wharf.table.index.StoredIndex;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;

@@ -22,7 +22,7 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.run.EntryBuffer;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.state.ChangeCheck;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
 import io.wharf.table.write.Workspace;

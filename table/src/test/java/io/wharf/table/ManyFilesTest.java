@@ -10,7 +10,7 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.FileStatisticsEncoding;
 import io.wharf.table.state.SegmentDifferences;

@@ -16,7 +16,7 @@ import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.CommitPreview;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.StoredFile;

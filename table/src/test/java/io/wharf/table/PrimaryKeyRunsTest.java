@@ -8,7 +8,7 @@ import io.wharf.data.SqlType;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.PrimaryKeyRuns;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.StoredFile;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -25,7 +25,7 @@ import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionDelta;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.nio.file.Path;

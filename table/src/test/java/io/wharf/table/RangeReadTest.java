@@ -20,7 +20,7 @@ import io.wharf.table.index.BulkKeyLookup;
 import io.wharf.table.key.KeyIndexReader;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.write.TableWriter;
 import it.unimi.dsi.fastutil.HashCommon;

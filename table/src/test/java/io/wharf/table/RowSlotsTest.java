@@ -18,7 +18,7 @@ import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.cache.SlotVerifier;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.slot.SlotBatch;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.StoredFile;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -24,7 +24,7 @@ import io.wharf.data.ViewDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.nio.file.Path;

@@ -18,7 +18,7 @@ import io.wharf.table.key.KeyIndex;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.FileStatisticsEncoding;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.write.Changes;

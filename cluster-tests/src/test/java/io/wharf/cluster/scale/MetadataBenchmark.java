@@ -8,7 +8,7 @@ import io.wharf.commit.PinnedSnapshot;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.StateCheckpoint;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.SegmentTree;
 import java.io.BufferedReader;

@@ -5,7 +5,7 @@ import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.WharfException;
 import io.wharf.table.TableStorage;
 import io.wharf.table.state.DatabaseState;
-import io.wharf.table.state.LoadBudget;
+import io.wharf.table.checkpoint.LoadBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

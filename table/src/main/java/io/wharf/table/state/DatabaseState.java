@@ -325,7 +325,7 @@ public final class DatabaseState implements DatabaseSnapshot {
         return table;
     }
 
-    DatabaseState withCatalog(PersistentCatalog newCatalog) {
+    public DatabaseState withCatalog(PersistentCatalog newCatalog) {
         return new DatabaseState(scope, newCatalog, tables, sizes);
     }
 
@@ -342,7 +342,7 @@ public final class DatabaseState implements DatabaseSnapshot {
     }
 
     /** Like {@link #withTable}, for a table whose projections describe its rows. */
-    DatabaseState withCommittedTable(TableState table) {
+    public DatabaseState withCommittedTable(TableState table) {
         return withTable(table.withProjections(table.getProjections().withAnchor(table.getTree())));
     }
 

@@ -50,7 +50,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     private static final int FULL_CAPACITY = 65_000;
 
     /** Each spilled chunk takes one of the 65,530 mappings that Linux allows a process by default. */
-    static final long MIN_SPILLED_BYTES = 128 << 10;
+    public static final long MIN_SPILLED_BYTES = 128 << 10;
 
     private static final long BYTES_PER_COLUMN = 800;
     private static final long BYTES_PER_KEY = 20;
@@ -151,7 +151,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     }
 
     /** Returns the heap that encoding the chunk takes beyond {@link #getSizeBytes}. */
-    long computeDenseBytes() {
+    public long computeDenseBytes() {
         return partialRows == null ? 0 : partialRows.computeDenseBytesWith(List.of());
     }
 
@@ -205,7 +205,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
         return partialRows == null ? 0 : partialRows.estimateHeapBytes();
     }
 
-    boolean isSpilled() {
+    public boolean isSpilled() {
         return buffer.isSpilled();
     }
 

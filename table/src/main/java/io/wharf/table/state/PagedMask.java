@@ -62,7 +62,7 @@ public final class PagedMask implements DeletionMask {
     }
 
     @Nullable
-    SharedPages findSharedPages() {
+    public SharedPages findSharedPages() {
         return shared;
     }
 

@@ -38,7 +38,7 @@ import org.pcollections.TreePSet;
 
 /** A schema catalog whose versions share structure. */
 public final class PersistentCatalog implements SchemaCatalog {
-    static final PersistentCatalog EMPTY = new PersistentCatalog(
+    public static final PersistentCatalog EMPTY = new PersistentCatalog(
             HashTreePMap.empty(),
             TreePSet.empty(),
             HashTreePMap.empty(),
@@ -138,7 +138,7 @@ public final class PersistentCatalog implements SchemaCatalog {
         var _ = referencesByTableId.get();
     }
 
-    long estimateHeapBytes() {
+    public long estimateHeapBytes() {
         return relationBytes + BYTES_PER_ENTRY * (schemaNames.size() + accessLists.size());
     }
 
@@ -171,7 +171,7 @@ public final class PersistentCatalog implements SchemaCatalog {
     }
 
     /** Returns the catalog after {@code change}, or throws the error that PostgreSQL reports for it. */
-    PersistentCatalog applyChange(SchemaChange change) {
+    public PersistentCatalog applyChange(SchemaChange change) {
         return switch (change) {
             case SchemaChange.CreateSchema create -> createSchema(create.schemaName());
             case SchemaChange.DropSchema drop ->
@@ -217,7 +217,7 @@ public final class PersistentCatalog implements SchemaCatalog {
         }
     }
 
-    PersistentCatalog addRelation(RelationDefinition relation, long definitionVersion) {
+    public PersistentCatalog addRelation(RelationDefinition relation, long definitionVersion) {
         checkSchemaExists(relation.schemaName());
         if (relation instanceof TableDefinition table) {
             ColumnLists.listKeyColumns(table).forEach(column -> checkKeyType(column.type()));
@@ -237,7 +237,7 @@ public final class PersistentCatalog implements SchemaCatalog {
                 relationBytes + estimateRelationBytes(relation));
     }
 
-    PersistentCatalog createSchema(String schemaName) {
+    public PersistentCatalog createSchema(String schemaName) {
         if (schemaNames.contains(schemaName)) {
             throw new WharfException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(schemaName));
         }
@@ -252,7 +252,7 @@ public final class PersistentCatalog implements SchemaCatalog {
     }
 
     /** Removes the entry if {@code accessList} is null. */
-    PersistentCatalog withAccessList(AccessKey key, @Nullable AccessList accessList) {
+    public PersistentCatalog withAccessList(AccessKey key, @Nullable AccessList accessList) {
         return new PersistentCatalog(
                 comments,
                 schemaNames,

@@ -24,7 +24,7 @@ import java.util.Set;
  * Opens the logs and checkpoints of builds that divided the same rows into other segments. Row ids are the same in every
  * build, but the size at which a tail chunk is sealed is not. See journal/bugs/upgrades/replay-depends-on-size-estimate.md.
  */
-final class SegmentRealignment {
+public final class SegmentRealignment {
     /** The most consecutive ids without a live row that a chunk of {@link #copyLiveRows} spans. */
     private static final int MAX_ID_GAP = 64;
 
@@ -73,7 +73,7 @@ final class SegmentRealignment {
      * Returns segments with disjoint id ranges that have the live rows of {@code segments}, which are ordered by their first ids.
      * Overlapping segments with live rows are copied to tail chunks, which reads their files. The next flush stores the result.
      */
-    static List<TableSegment> removeOverlaps(TableState table, List<TableSegment> segments) {
+    public static List<TableSegment> removeOverlaps(TableState table, List<TableSegment> segments) {
         List<TableSegment> result = new ArrayList<>(segments.size());
         for (int startIndex = 0, endIndex = 0; startIndex < segments.size(); startIndex = endIndex) {
             long endRowId = 0;

@@ -63,7 +63,7 @@ public final class SegmentTree {
         return node == null ? 0 : node.tailHeapBytes;
     }
 
-    long getMetadataBytes() {
+    public long getMetadataBytes() {
         return getMetadataBytes(root);
     }
 

@@ -5,11 +5,11 @@ import com.google.common.collect.Interners;
 import io.wharf.table.deletes.SparseBitmap;
 
 /** The recent positions of a decoded deletion mask. A process has one instance for each content, which the clones of a table thus share. */
-final class SharedPages {
+public final class SharedPages {
     private static final Interner<SharedPages> INSTANCES = Interners.newWeakInterner();
 
     final SparseBitmap positions;
-    final long heapBytes;
+    public final long heapBytes;
     private final int hash;
 
     private SharedPages(SparseBitmap positions) {

@@ -71,17 +71,17 @@ public final class TableSegment {
     }
 
     /** Returns the size of the rows if they are in memory, or 0. */
-    long getMemoryBytes() {
+    public long getMemoryBytes() {
         return rows instanceof MemoryChunk chunk ? chunk.getSizeBytes() : 0;
     }
 
     /** Returns the heap of the rows and their mask if they are unflushed, or 0. */
-    long getTailHeapBytes() {
+    public long getTailHeapBytes() {
         return rows instanceof MemoryChunk chunk ? chunk.estimateHeapBytes() + mask.getHeapBytes() : 0;
     }
 
     /** Returns the heap of a file's descriptor, row ids and unshared mask pages, or 0 for unflushed rows. */
-    long getMetadataBytes() {
+    public long getMetadataBytes() {
         return rows instanceof StoredFile file
                 ? BYTES_PER_FILE * (1 + file.getDescriptor().getBases().getFilesCount())
                         + file.getDescriptor().getSerializedSize()
@@ -91,7 +91,7 @@ public final class TableSegment {
     }
 
     /** Returns this segment of {@code table} with its unflushed rows on the disk of {@code storage}, if they have {@code minBytes}. */
-    TableSegment spillRows(TableStorage storage, TableDefinition table, long minBytes) {
+    public TableSegment spillRows(TableStorage storage, TableDefinition table, long minBytes) {
         return rows instanceof MemoryChunk chunk && !chunk.isSpilled() && chunk.getSizeBytes() >= minBytes
                 ? withRows(chunk.spillChunk(storage.getOptions().directory(), table))
                 : this;

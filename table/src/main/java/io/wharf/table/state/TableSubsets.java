@@ -102,7 +102,7 @@ public final class TableSubsets {
             RowIdSet addresses = RowIdSet.createRange(
                     segment.data().getFirstRowId(), segment.data().getRowCount());
             TableSegment original = unwrapSegment(segment);
-            subset.addSegments(Checkpoint.encodeSegment(
+            subset.addSegments(SegmentEncoding.encodeSegment(
                     table,
                     original.getRows() instanceof StoredFile file
                             ? original.withRows(file.withRowIds(addresses))
@@ -126,7 +126,7 @@ public final class TableSubsets {
                 TableState.createEmpty((TableDefinition) DefinitionEncoding.decodeRelation(subset.getDefinition()));
         SegmentTree tree = SegmentTree.EMPTY;
         for (SegmentRecord segment : subset.getSegmentsList()) {
-            tree = tree.putSegment(Checkpoint.decodeSegment(storage, table, segment));
+            tree = tree.putSegment(SegmentEncoding.decodeSegment(storage, table, segment));
         }
         // A key lookup visits the uncommitted rows only if their counter has advanced.
         TableSegment last = tree.findFloor(Long.MAX_VALUE);

@@ -1,4 +1,4 @@
-/** The immutable state of a database, the validation and application of commits, and checkpoints. */
+/** The immutable state of a database, and the validation and application of commits. */
 @NullMarked
 package io.wharf.table.state;
 

@@ -44,7 +44,7 @@ class MemoryChunkLimitTest {
 
             assertThat(table.getRowCount()).isEqualTo(10_001);
             for (TableSegment segment : table.getTree().listSegments()) {
-                assertThat(Checkpoint.encodeSegment(table.getDefinition(), segment)
+                assertThat(SegmentEncoding.encodeSegment(table.getDefinition(), segment)
                                 .getSerializedSize())
                         .isLessThan(1 << 20);
             }

@@ -15,7 +15,7 @@ import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.TableState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

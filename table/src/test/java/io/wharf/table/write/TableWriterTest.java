@@ -21,7 +21,7 @@ import io.wharf.table.key.KeyRange;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
-import io.wharf.table.state.Checkpoint;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.TableWriter.RepeatedKeyPolicy;

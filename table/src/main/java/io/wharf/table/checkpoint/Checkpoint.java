@@ -1,5 +1,14 @@
-package io.wharf.table.state;
+package io.wharf.table.checkpoint;
 
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.PersistentCatalog;
+import io.wharf.table.state.SegmentEncoding;
+import io.wharf.table.state.SegmentRealignment;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.SharedPages;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -268,7 +277,7 @@ public final class Checkpoint {
         CheckpointChunk chunk = readChunk(storage, object);
         return chunk.getSegmentsList().stream()
                 .map(stored -> chargeSegment(
-                        storage, table.getDefinition(), decodeSegment(storage, table, stored), budget, chargedPages))
+                        storage, table.getDefinition(), SegmentEncoding.decodeSegment(storage, table, stored), budget, chargedPages))
                 .toList();
     }
 
@@ -286,62 +295,5 @@ public final class Checkpoint {
                 + segment.getMetadataBytes()
                 + (pages != null && chargedPages.add(pages) ? pages.heapBytes : 0));
         return segment;
-    }
-
-    static SegmentRecord encodeSegment(TableDefinition table, TableSegment segment) {
-        SegmentRecord.Builder stored = SegmentRecord.newBuilder();
-        SegmentSetEncoding.encodeIds(segment.getRows().getRowIds(), stored);
-        SegmentSetEncoding.encodeMask(segment.getMask(), stored);
-
-        switch (segment.getRows()) {
-            case StoredFile file -> stored.setFile(file.getDescriptor());
-            case MemoryChunk rows -> {
-                Optional<List<PartialRow>> partialRows = rows.findRowsWithFileBases();
-                if (partialRows.isPresent()) {
-                    return stored.setPartialRows(PartialRowEncoding.encodeChunk(partialRows.get(), table))
-                            .setSealed(rows.isSealed())
-                            .build();
-                }
-                List<ColumnDefinition> columns =
-                        rows.listCopiedColumns(table.columns(), ColumnLists.listKeyColumns(table));
-                stored.setInlineRows(RowBatchEncoding.encodeRows(rows.decodeColumns(columns)))
-                        .setSealed(rows.isSealed());
-                Set<Integer> columnIds = Set.copyOf(ColumnLists.listColumnIds(columns));
-                table.columns().stream()
-                        .map(ColumnDefinition::id)
-                        .filter(id -> !columnIds.contains(id))
-                        .forEach(stored::addAbsentColumnIds);
-            }
-        }
-        return stored.build();
-    }
-
-    static TableSegment decodeSegment(TableStorage storage, TableState table, SegmentRecord stored) {
-        return new TableSegment(
-                decodeRows(storage, table, stored),
-                SegmentSetEncoding.decodeMask(storage, stored, table.getChangeCount()));
-    }
-
-    private static SegmentRows decodeRows(TableStorage storage, TableState table, SegmentRecord stored) {
-        RowIds rowIds = SegmentSetEncoding.decodeIds(storage, stored);
-        if (stored.hasFile()) {
-            return new StoredFile(storage, stored.getFile(), rowIds, table.getKeyColumns());
-        }
-        if (stored.hasPartialRows()) {
-            MemoryChunk chunk = MemoryChunk.restorePartialChunk(
-                    rowIds.getFirstId(),
-                    table.getKeyColumns(),
-                    PartialRowEncoding.decodeChunk(stored.getPartialRows(), table.getDefinition(), storage));
-            return stored.getSealed() ? chunk.sealChunk() : chunk;
-        }
-        List<ColumnDefinition> columns = table.getDefinition().columns().stream()
-                .filter(column -> !stored.getAbsentColumnIdsList().contains(column.id()))
-                .toList();
-        LazyRows rows = LazyRows.selectRows(
-                RowBatchEncoding.splitColumns(stored.getInlineRows(), ColumnLists.listColumnTypes(columns)),
-                0,
-                RowBatchEncoding.readRowCount(stored.getInlineRows()));
-        MemoryChunk chunk = MemoryChunk.createChunk(null, rowIds.getFirstId(), columns, table.getKeyColumns(), rows);
-        return stored.getSealed() ? chunk.sealChunk() : chunk;
     }
 }

@@ -1,4 +1,4 @@
-package io.wharf.table.state;
+package io.wharf.table.checkpoint;
 
 /** Limits the heap of a state while its checkpoint is read. Thread-safe. */
 public interface LoadBudget {

@@ -1,5 +1,9 @@
-package io.wharf.table.state;
+package io.wharf.table.checkpoint;
 
+import io.wharf.table.state.PagedMask;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.table.deletes.SparseBitmap;

@@ -1,5 +1,10 @@
-package io.wharf.table.state;
+package io.wharf.table.checkpoint;
 
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.SegmentEncoding;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -162,7 +167,7 @@ record TableChunks(TableState table, List<Chunk> chunks) {
             List<TableSegment> segments,
             Map<ByteString, ObjectReference> objectsByHash) {
         CheckpointChunk.Builder chunk = CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.CHECKPOINT_CHUNK);
-        segments.forEach(segment -> chunk.addSegments(Checkpoint.encodeSegment(
+        segments.forEach(segment -> chunk.addSegments(SegmentEncoding.encodeSegment(
                 table.getDefinition(), RecentDeleteChunks.omitPositions(table.getTree(), segment))));
         ByteString content = chunk.build().toByteString();
         ByteString hash = segments.getFirst().getRows() instanceof MemoryChunk
