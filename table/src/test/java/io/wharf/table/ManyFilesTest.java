@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
+import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
-import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.FileStatisticsEncoding;
 import io.wharf.table.state.SegmentDifferences;

@@ -26,7 +26,7 @@ class PackageCycleTest {
             Set.of("sql.binder", "sql.system"),
             Set.of("sql.ast", "sql.command", "sql.function", "sql.parser", "sql.plan"),
             Set.of("engine.access", "engine.history", "engine.session", "engine.transaction", "engine.write"),
-            Set.of("server.cli", "server.console", "server.local", "server.node"),
+            Set.of("server.console", "server.node"),
             Set.of(
                     "table",
                     "table.cache",

@@ -3,8 +3,8 @@ package io.wharf.commit.log;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
-import io.wharf.table.state.DatabaseState;
 import io.wharf.table.checkpoint.LoadBudget;
+import io.wharf.table.state.DatabaseState;
 
 /** Charges the memory pool with a past version while it loads. Afterwards, the transactions that hold it are charged. */
 final class PastVersionBudget implements LoadBudget, AutoCloseable {

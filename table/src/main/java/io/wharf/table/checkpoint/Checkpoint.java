@@ -1,5 +1,27 @@
 package io.wharf.table.checkpoint;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.TableDefinition;
+import io.wharf.table.TableStorage;
+import io.wharf.table.cache.ObjectTransfers;
+import io.wharf.table.encoding.AccessEncoding;
+import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.encoding.DefinitionMigration;
+import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.index.IndexChunks;
+import io.wharf.table.projection.state.ProjectionChunks;
+import io.wharf.table.projection.state.TableProjections;
+import io.wharf.table.proto.CheckpointChunk;
+import io.wharf.table.proto.IndexRecord;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.StateCheckpoint;
+import io.wharf.table.proto.TableCounters;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.PersistentCatalog;
@@ -9,42 +31,11 @@ import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.SharedPages;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
-import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
-import io.wharf.data.ColumnDefinition;
-import io.wharf.data.RelationDefinition;
-import io.wharf.data.SchemaChange;
-import io.wharf.data.TableDefinition;
-import io.wharf.table.ColumnLists;
-import io.wharf.table.TableStorage;
-import io.wharf.table.cache.ObjectTransfers;
-import io.wharf.table.encoding.AccessEncoding;
-import io.wharf.table.encoding.DefinitionEncoding;
-import io.wharf.table.encoding.DefinitionMigration;
-import io.wharf.table.encoding.FormatVersions;
-import io.wharf.table.encoding.LazyRows;
-import io.wharf.table.encoding.RowBatchEncoding;
-import io.wharf.table.encoding.RowIds;
-import io.wharf.table.index.IndexChunks;
-import io.wharf.table.partial.PartialRow;
-import io.wharf.table.partial.PartialRowEncoding;
-import io.wharf.table.projection.state.ProjectionChunks;
-import io.wharf.table.projection.state.TableProjections;
-import io.wharf.table.proto.CheckpointChunk;
-import io.wharf.table.proto.IndexRecord;
-import io.wharf.table.proto.ObjectReference;
-import io.wharf.table.proto.SegmentRecord;
-import io.wharf.table.proto.StateCheckpoint;
-import io.wharf.table.proto.TableCounters;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -277,7 +268,11 @@ public final class Checkpoint {
         CheckpointChunk chunk = readChunk(storage, object);
         return chunk.getSegmentsList().stream()
                 .map(stored -> chargeSegment(
-                        storage, table.getDefinition(), SegmentEncoding.decodeSegment(storage, table, stored), budget, chargedPages))
+                        storage,
+                        table.getDefinition(),
+                        SegmentEncoding.decodeSegment(storage, table, stored),
+                        budget,
+                        chargedPages))
                 .toList();
     }
 

@@ -1,9 +1,5 @@
 package io.wharf.table.checkpoint;
 
-import io.wharf.table.state.PagedMask;
-import io.wharf.table.state.SegmentTree;
-import io.wharf.table.state.StoredFile;
-import io.wharf.table.state.TableSegment;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.table.deletes.SparseBitmap;
@@ -11,6 +7,10 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexChunks;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.StateCheckpoint;
+import io.wharf.table.state.PagedMask;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,16 +1,16 @@
 package io.wharf.table.checkpoint;
 
-import io.wharf.table.state.MemoryChunk;
-import io.wharf.table.state.SegmentEncoding;
-import io.wharf.table.state.SegmentTree;
-import io.wharf.table.state.TableSegment;
-import io.wharf.table.state.TableState;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.SegmentEncoding;
+import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
 import io.wharf.table.write.UploadScope;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;

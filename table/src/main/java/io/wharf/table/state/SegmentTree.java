@@ -46,6 +46,14 @@ public final class SegmentTree {
         return getRowCount(root);
     }
 
+    public long getLiveRowCount() {
+        return getLiveRowCount(root);
+    }
+
+    private static long getLiveRowCount(@Nullable Node node) {
+        return node == null ? 0 : node.liveRowCount;
+    }
+
     public int size() {
         return getSize(root);
     }
@@ -510,6 +518,7 @@ public final class SegmentTree {
         final long metadataBytes;
         final int sharedPagesHash;
         final long rowCount;
+        final long liveRowCount;
         final KeyRange keyRange;
         /** Null if the subtree is small or has rows in memory. */
         final @Nullable SubtreeStatistics statistics;
@@ -550,6 +559,7 @@ public final class SegmentTree {
                     + Objects.hashCode(segment.getMask().findSharedPages())
                     + getSharedPagesHash(right);
             rowCount = getRowCount(left) + segment.getRowCount() + getRowCount(right);
+            liveRowCount = getLiveRowCount(left) + segment.getLiveRowCount() + getLiveRowCount(right);
             statistics = knownStatistics == null && size >= SubtreeStatistics.MIN_FILE_COUNT && memoryBytes == 0
                     ? new SubtreeStatistics()
                     : knownStatistics;
