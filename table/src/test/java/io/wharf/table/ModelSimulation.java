@@ -54,9 +54,16 @@ final class ModelSimulation {
     /** A way to spell the model's key numbers as SQL values. */
     record KeyShape(List<SqlType> types, LongFunction<List<Object>> createKey) {}
 
-    /** {@code insertedKeys} includes the keys that the transaction has deleted again. */
+    /**
+     * @param newKeys those that the transaction has inserted and its base lacks, also if it has deleted them again
+     * @param discardedKeys those whose changes a catch-up has discarded. The workspace may still require their absence
+     */
     private record Transaction(
-            Workspace workspace, Map<Long, Long> baseRows, Map<Long, Long> rows, Set<Long> insertedKeys) {
+            Workspace workspace, Map<Long, Long> baseRows, Map<Long, Long> rows, Set<Long> newKeys, Set<Long> discardedKeys) {
+        Transaction(Workspace workspace, Map<Long, Long> baseRows, Map<Long, Long> rows) {
+            this(workspace, baseRows, rows, Set.of(), Set.of());
+        }
+
         Set<Long> findWrittenKeys() {
             return findDifferingKeys(baseRows, rows);
         }
@@ -177,7 +184,7 @@ final class ModelSimulation {
         keys.forEach(rows::remove);
         try (TableWriter writer = workspace.openWriter(TABLE_ID, RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.deleteRows(addresses, addresses.length);
-            return new Transaction(writer.finish(), committedRows, rows, Set.of());
+            return new Transaction(writer.finish(), committedRows, rows);
         }
     }
 
@@ -194,17 +201,15 @@ final class ModelSimulation {
         return new Transaction(
                 Workspace.begin(random.nextBoolean() ? database.head : follower),
                 committedRows,
-                committedRows,
-                Set.of());
+                committedRows);
     }
 
     private void continueTransaction(Transaction transaction) {
-        if (transaction.insertedKeys.stream()
+        if (findConflicts(transaction).isEmpty() && transaction.discardedKeys.stream()
                 .anyMatch(key -> committedRows.containsKey(key)
                         && !transaction.baseRows.containsKey(key)
                         && !transaction.rows.containsKey(key))) {
-            // Whether such a key conflicts depends on the bases that the transaction has had, which the model does not
-            // record.
+            // A conflict on such a key is allowed but not required.
             transactions.add(discardConflicts(transaction));
             return;
         }
@@ -263,8 +268,8 @@ final class ModelSimulation {
                     written,
                     transaction.baseRows,
                     rows,
-                    Sets.union(transaction.insertedKeys, Set.copyOf(insertedKeys))
-                            .immutableCopy());
+                    Sets.union(transaction.newKeys, Sets.difference(rows.keySet(), transaction.baseRows.keySet()))
+                            .immutableCopy(), transaction.discardedKeys);
         }
     }
 
@@ -287,6 +292,7 @@ final class ModelSimulation {
 
     private Set<Long> findConflicts(Transaction transaction) {
         Set<Long> conflicts = transaction.findWrittenKeys();
+        conflicts.addAll(transaction.newKeys);
         conflicts.retainAll(findDifferingKeys(transaction.baseRows, committedRows));
         return conflicts;
     }
@@ -309,7 +315,8 @@ final class ModelSimulation {
     private Transaction moveToHead(Transaction transaction, Workspace rebased, Set<Long> discardedKeys) {
         Map<Long, Long> rows = applyToCommittedRows(transaction, discardedKeys);
         assertContent(rebased.getSnapshot(), rows);
-        return new Transaction(rebased, committedRows, rows, transaction.insertedKeys);
+        return new Transaction(rebased, committedRows, rows, Sets.difference(transaction.newKeys, discardedKeys).immutableCopy(),
+            Sets.union(transaction.discardedKeys, Sets.intersection(Sets.union(transaction.newKeys, transaction.findWrittenKeys()), discardedKeys)).immutableCopy());
     }
 
     private Map<Long, Long> applyToCommittedRows(Transaction transaction, Set<Long> discardedKeys) {
