@@ -17,6 +17,9 @@ failure detector extends its timeouts by the node's own scheduling delay. A slow
 The node judges itself, and publishes one of three conditions in its heartbeat. It withdraws only while a peer's heartbeat says that
 the peer can serve, so no agreement is needed to keep a group's last node. It reuses the handover and the drain of a planned restart.
 
+A node stays slow during its recovery time, and at first could also withdraw in it. After both nodes of a group had been paused for 3 s, the one that recovered later
+ended all its sessions on an idle machine, 4.4 and 10.7 s after the last pause. A node now withdraws only within a second of a contended sample.
+
 ## Measurements
 
 Two ingest nodes, 100 commits a second of 500 rows, open loop, from 32 connections with both addresses. Each fault lasted 15 s. The table has the seconds of the fault

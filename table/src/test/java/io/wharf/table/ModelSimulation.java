@@ -59,7 +59,11 @@ final class ModelSimulation {
      * @param discardedKeys those whose changes a catch-up has discarded. The workspace may still require their absence
      */
     private record Transaction(
-            Workspace workspace, Map<Long, Long> baseRows, Map<Long, Long> rows, Set<Long> newKeys, Set<Long> discardedKeys) {
+            Workspace workspace,
+            Map<Long, Long> baseRows,
+            Map<Long, Long> rows,
+            Set<Long> newKeys,
+            Set<Long> discardedKeys) {
         Transaction(Workspace workspace, Map<Long, Long> baseRows, Map<Long, Long> rows) {
             this(workspace, baseRows, rows, Set.of(), Set.of());
         }
@@ -199,16 +203,15 @@ final class ModelSimulation {
 
     private Transaction beginTransaction() {
         return new Transaction(
-                Workspace.begin(random.nextBoolean() ? database.head : follower),
-                committedRows,
-                committedRows);
+                Workspace.begin(random.nextBoolean() ? database.head : follower), committedRows, committedRows);
     }
 
     private void continueTransaction(Transaction transaction) {
-        if (findConflicts(transaction).isEmpty() && transaction.discardedKeys.stream()
-                .anyMatch(key -> committedRows.containsKey(key)
-                        && !transaction.baseRows.containsKey(key)
-                        && !transaction.rows.containsKey(key))) {
+        if (findConflicts(transaction).isEmpty()
+                && transaction.discardedKeys.stream()
+                        .anyMatch(key -> committedRows.containsKey(key)
+                                && !transaction.baseRows.containsKey(key)
+                                && !transaction.rows.containsKey(key))) {
             // A conflict on such a key is allowed but not required.
             transactions.add(discardConflicts(transaction));
             return;
@@ -269,7 +272,8 @@ final class ModelSimulation {
                     transaction.baseRows,
                     rows,
                     Sets.union(transaction.newKeys, Sets.difference(rows.keySet(), transaction.baseRows.keySet()))
-                            .immutableCopy(), transaction.discardedKeys);
+                            .immutableCopy(),
+                    transaction.discardedKeys);
         }
     }
 
@@ -315,8 +319,16 @@ final class ModelSimulation {
     private Transaction moveToHead(Transaction transaction, Workspace rebased, Set<Long> discardedKeys) {
         Map<Long, Long> rows = applyToCommittedRows(transaction, discardedKeys);
         assertContent(rebased.getSnapshot(), rows);
-        return new Transaction(rebased, committedRows, rows, Sets.difference(transaction.newKeys, discardedKeys).immutableCopy(),
-            Sets.union(transaction.discardedKeys, Sets.intersection(Sets.union(transaction.newKeys, transaction.findWrittenKeys()), discardedKeys)).immutableCopy());
+        return new Transaction(
+                rebased,
+                committedRows,
+                rows,
+                Sets.difference(transaction.newKeys, discardedKeys).immutableCopy(),
+                Sets.union(
+                                transaction.discardedKeys,
+                                Sets.intersection(
+                                        Sets.union(transaction.newKeys, transaction.findWrittenKeys()), discardedKeys))
+                        .immutableCopy());
     }
 
     private Map<Long, Long> applyToCommittedRows(Transaction transaction, Set<Long> discardedKeys) {

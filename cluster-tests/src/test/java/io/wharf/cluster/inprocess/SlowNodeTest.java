@@ -9,11 +9,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** The conditions are set by the test, because those of real processes depend on the machine's other load. */
 class SlowNodeTest extends InProcessCluster {
     private final List<Boolean> withdrawals = new CopyOnWriteArrayList<>();
+    private final AtomicBoolean isRecovering = new AtomicBoolean();
 
     @Test
     void slowOwnerYieldsOnlyToASparePeerOfItsGroup() {
@@ -25,7 +27,7 @@ class SlowNodeTest extends InProcessCluster {
         peer.service.setCondition(NodeCondition.BUSY);
         slow.service.setCondition(NodeCondition.SLOW);
 
-        try (var _ = new SlowNodeGuard(slow.service, withdrawals::add)) {
+        try (var _ = new SlowNodeGuard(slow.service, isRecovering::get, withdrawals::add)) {
             expectWithdrawalsToStay();
             assertThat(slow.ownsDatabase(counters)).isTrue();
 
@@ -50,7 +52,7 @@ class SlowNodeTest extends InProcessCluster {
         InProcessNode slow = startNode("dashboards-0");
         InProcessNode peer = startNode("dashboards-1");
         slow.service.setCondition(NodeCondition.SLOW);
-        try (SlowNodeGuard guard = new SlowNodeGuard(slow.service, withdrawals::add)) {
+        try (SlowNodeGuard guard = new SlowNodeGuard(slow.service, isRecovering::get, withdrawals::add)) {
             for (Runnable fault :
                     List.<Runnable>of(() -> peer.service.setCondition(NodeCondition.SLOW), peer::stopNode)) {
                 peer.service.setCondition(NodeCondition.SPARE);
@@ -59,6 +61,21 @@ class SlowNodeTest extends InProcessCluster {
                 waitUntil(() -> !guard.isWithdrawn());
             }
             expectWithdrawalsToStay(true, false, true, false);
+        }
+    }
+
+    @Test
+    void recoveringNodeNeitherWithdrawsNorReturns() {
+        InProcessNode slow = startNode("dashboards-0");
+        startNode("dashboards-1").service.setCondition(NodeCondition.SPARE);
+        slow.service.setCondition(NodeCondition.SLOW);
+        isRecovering.set(true);
+        try (SlowNodeGuard guard = new SlowNodeGuard(slow.service, isRecovering::get, withdrawals::add)) {
+            expectWithdrawalsToStay();
+            isRecovering.set(false);
+            waitUntil(guard::isWithdrawn);
+            isRecovering.set(true);
+            expectWithdrawalsToStay(true);
         }
     }
 

@@ -15,10 +15,16 @@ public final class ConditionPublisher implements AutoCloseable {
 
     private final CommitService commits;
     private final Thread thread;
+    private volatile boolean isRecovering;
 
     public ConditionPublisher(CommitService commits) {
         this.commits = commits;
         this.thread = Thread.ofPlatform().name("cpu-sampler").daemon().start(this::publishConditions);
+    }
+
+    /** Returns whether the node's condition is still {@link NodeCondition#SLOW}, although the cause has ended. */
+    public boolean isRecovering() {
+        return isRecovering;
     }
 
     private void publishConditions() {
@@ -35,6 +41,7 @@ public final class ConditionPublisher implements AutoCloseable {
                             sample);
                 }
                 commits.setCondition(condition);
+                isRecovering = judge.isRecovering(System.nanoTime());
             }
         } catch (IOException exception) {
             commits.setCondition(NodeCondition.BUSY);

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,15 +29,20 @@ public final class SlowNodeGuard implements AutoCloseable {
     private static final Duration DECISION_INTERVAL = Duration.ofMillis(200);
 
     private final CommitService commits;
+    private final BooleanSupplier recoveryTest;
     private final Consumer<Boolean> withdrawalListener;
     private final Catalog catalog;
     private final ScheduledExecutorService threads = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("slow-node-guard").daemon().factory());
     private volatile boolean isWithdrawn;
 
-    /** {@code withdrawalListener} gets each change of {@link #isWithdrawn}. */
-    public SlowNodeGuard(CommitService commits, Consumer<Boolean> withdrawalListener) {
+    /**
+     * @param recoveryTest see {@link ConditionPublisher#isRecovering}. A recovering node stays withdrawn, but does not withdraw
+     * @param withdrawalListener gets each change of {@link #isWithdrawn}
+     */
+    public SlowNodeGuard(CommitService commits, BooleanSupplier recoveryTest, Consumer<Boolean> withdrawalListener) {
         this.commits = commits;
+        this.recoveryTest = recoveryTest;
         this.withdrawalListener = withdrawalListener;
         this.catalog = new Catalog(commits.getEnvironment().store());
         var _ = threads.scheduleWithFixedDelay(
@@ -51,7 +57,8 @@ public final class SlowNodeGuard implements AutoCloseable {
     private void updateWithdrawal() {
         try {
             // The work that has moved may use up the peer's spare capacity.
-            boolean withdraws = commits.getCondition() == NodeCondition.SLOW
+            boolean withdraws = (isWithdrawn || !recoveryTest.getAsBoolean())
+                    && commits.getCondition() == NodeCondition.SLOW
                     && commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.SLOW_STATE)
                     && hasPeer(
                             isWithdrawn

@@ -14,6 +14,9 @@ final class SlownessJudge {
     /** Slowness within this time of a recovery doubles the next recovery's duration. */
     private static final long RELAPSE_NANOS = Duration.ofMinutes(2).toNanos();
 
+    /** The longest gap between the contended samples of one cause. */
+    private static final long MAX_CONTENTION_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
     /** A slow sample adds one, and any other halves it. */
     private int slowScore;
 
@@ -40,5 +43,10 @@ final class SlownessJudge {
             return NodeCondition.SLOW;
         }
         return sample.hasSpareCapacity() && slowScore == 0 ? NodeCondition.SPARE : NodeCondition.BUSY;
+    }
+
+    /** Returns whether the node is slow only because its recovery time has not passed. */
+    boolean isRecovering(long nowNanos) {
+        return isSlow && nowNanos - contendedAtNanos >= MAX_CONTENTION_GAP_NANOS;
     }
 }

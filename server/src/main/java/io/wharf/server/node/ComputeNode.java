@@ -258,8 +258,10 @@ public record ComputeNode(
                         ? describeOversizedDatabases(commits.countOversizedDatabases())
                         : "it may not use the data bucket, which is emptied, outdated or held by another copy of the cluster. Its log has the cause");
         runtime.addService(() -> drainNode(commits, server, drainTimeout));
-        SlowNodeGuard slowNodeGuard = runtime.addService(new SlowNodeGuard(commits, server::setRefusingSessions));
-        runtime.addService(new ConditionPublisher(commits));
+        ConditionPublisher conditions = new ConditionPublisher(commits);
+        SlowNodeGuard slowNodeGuard =
+                runtime.addService(new SlowNodeGuard(commits, conditions::isRecovering, server::setRefusingSessions));
+        runtime.addService(conditions);
         runtime.markStarted(() -> {
             if (!logStore.isAvailable()) {
                 return NodeState.UNAVAILABLE;

@@ -44,6 +44,17 @@ class SlownessJudgeTest {
     }
 
     @Test
+    void isRecoveringFromASecondAfterTheCauseUntilItReturns() {
+        assertThat(judgeSamples(STARVED, 4)).endsWith(SLOW);
+        assertThat(judgeSamples(IDLE, 1)).containsOnly(SLOW);
+        assertThat(judge.isRecovering(nowNanos)).isFalse();
+        assertThat(judgeSamples(IDLE, 1)).containsOnly(SLOW);
+        assertThat(judge.isRecovering(nowNanos)).isTrue();
+        assertThat(judgeSamples(STARVED_WITHOUT_WORK, 1)).containsOnly(SLOW);
+        assertThat(judge.isRecovering(nowNanos)).isFalse();
+    }
+
+    @Test
     void relapsesDoubleTheRecoveryTime() {
         for (int expectedSampleCount : List.of(10, 20, 40, 80, 160, 320, 600, 600)) {
             assertThat(judgeSamples(PAUSED, 4)).endsWith(SLOW);
