@@ -30,3 +30,14 @@ One node and its storage on 4 cores. Aggregates of 24 million rows whose constan
 - A query without a timeout has no deadline, and the older limits apply.
 - The tasks of a distributed query carry their role, but not the deadline, and are admitted one by one.
 - The runaways keep two thirds of the worker's threads. Bulk writes and the local executor do not know roles.
+
+## Limits of a role
+
+They are session defaults, so `pg_dumpall`, `\drds` and the precedence of scopes needed no code. A session reads them from the access policy and never from its own
+settings, so no form of `SET`, `RESET` or a function's clause has to be guarded to keep them.
+
+| Limit | Options | Chosen |
+|---|---|---|
+| Connections | A count over the cluster needs a request to every node at each login, so a slow group would delay another's logins | On each node |
+| Large queries | A count of open results deadlocks a statement that reads two | A queue for each role before the heavy worker's, whose permits cover only the computation |
+| Spill | DuckDB's files hold the blocks of all queries of a worker. A worker for each role would be exact, and costs a process and a share of the memory | The sum of the limits of the running roles. It is exact for one role, and lax beside an unlimited one |

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param verifier null if the role has no password, and so cannot authenticate
  * @param parentRoles the roles of which this one is a direct member, and whose privileges it inherits
  * @param membershipMicros when each of those memberships began. One from before cluster format version 7 has no entry
+ * @param connectionLimit how many sessions the role may open on each node, or null for any number
  */
 public record Role(
         String id,
@@ -24,7 +25,8 @@ public record Role(
         @Nullable ScramVerifier verifier,
         Set<String> parentRoles,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean bypassesRowSecurity,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> membershipMicros) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> membershipMicros,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer connectionLimit) {
     public Role {
         id = Objects.requireNonNullElse(id, name);
         membershipMicros = Objects.requireNonNullElse(membershipMicros, Map.of());
@@ -32,7 +34,7 @@ public record Role(
 
     /** Creates an initial role of a cluster, which can log in. */
     public Role(String name, boolean superuser, ScramVerifier verifier) {
-        this(name, name, superuser, true, superuser, verifier, Set.of(), false, Map.of());
+        this(name, name, superuser, true, superuser, verifier, Set.of(), false, Map.of(), null);
     }
 
     public Role withParentRoles(Set<String> roleNames) {
@@ -45,7 +47,8 @@ public record Role(
                 verifier,
                 roleNames,
                 bypassesRowSecurity,
-                Map.copyOf(Maps.filterKeys(membershipMicros, roleNames::contains)));
+                Map.copyOf(Maps.filterKeys(membershipMicros, roleNames::contains)),
+                connectionLimit);
     }
 
     public Role withMembershipMicros(Map<String, Long> microsByParentName) {
@@ -58,6 +61,7 @@ public record Role(
                 verifier,
                 parentRoles,
                 bypassesRowSecurity,
-                Map.copyOf(microsByParentName));
+                Map.copyOf(microsByParentName),
+                connectionLimit);
     }
 }

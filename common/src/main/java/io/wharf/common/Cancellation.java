@@ -24,16 +24,15 @@ public final class Cancellation {
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile @Nullable WharfException reason;
-    private volatile String roleName = "";
+    private volatile RoleQuota quota = RoleQuota.NONE;
     private volatile OptionalLong deadlineNanos = OptionalLong.empty();
 
-    /** Returns the role whose share of the node the statement uses, or an empty string. */
-    public String getRoleName() {
-        return roleName;
+    public RoleQuota getQuota() {
+        return quota;
     }
 
-    public void setRoleName(String roleName) {
-        this.roleName = roleName;
+    public void setQuota(RoleQuota quota) {
+        this.quota = quota;
     }
 
     /** Returns the {@link System#nanoTime} at which the statement's timeout will cancel it. */

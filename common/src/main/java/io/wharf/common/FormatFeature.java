@@ -16,6 +16,8 @@ public enum FormatFeature {
 
     MEMBERSHIP_TIMES(7, "the start times of role memberships"),
 
+    ROLE_LIMITS(7, "a limit of a role"),
+
     // Storage nodes do not read the catalog, and their shard map keeps a lower version until the upgrade is finalized.
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     SILENT_NODE_REMOVAL(5, "replacing a silent storage node that is being removed"),

@@ -162,6 +162,11 @@ final class TestSession implements SessionClient, AutoCloseable {
     }
 
     @Override
+    public boolean isConnection() {
+        return true;
+    }
+
+    @Override
     public void reportSetting(String name, String value) {
         reportedSettings.put(name, value);
     }

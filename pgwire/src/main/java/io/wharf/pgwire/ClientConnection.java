@@ -112,6 +112,11 @@ final class ClientConnection implements SessionClient {
     }
 
     @Override
+    public boolean isConnection() {
+        return true;
+    }
+
+    @Override
     public void reportSetting(String name, String value) {
         writer.writeMessage('S', name, value);
     }

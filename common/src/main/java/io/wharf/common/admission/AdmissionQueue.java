@@ -61,7 +61,7 @@ public final class AdmissionQueue {
      * @param isAdmitted whether the work continues a query that has started, and so goes first and is never refused
      */
     public void runWithPermit(boolean isAdmitted, Cancellation cancellation, Runnable work) {
-        String roleName = cancellation.getRoleName();
+        String roleName = cancellation.getQuota().roleName();
         OptionalLong deadlineNanos = cancellation.getDeadlineNanos();
         awaitGrant(
                 requestPermit(

@@ -61,7 +61,7 @@ record DistributedLoader(
         Plan plan = copy.insert().changes();
         boolean isPortable = readsOnlyFiles(plan) && PlanEncoding.canEncode(plan);
         List<ScanPeer> peers = isPortable ? peerSupplier.get() : List.of();
-        PartRequest template = RemoteSession.createRequest(context.session(), settings.groupName()).toBuilder()
+        PartRequest template = RemoteSession.createRequest(context, settings.groupName()).toBuilder()
                 .setPlan(isPortable ? PlanEncoding.encodePlan(plan) : ByteString.EMPTY)
                 .build();
         // The session's sequences and system tables are not thread-safe.

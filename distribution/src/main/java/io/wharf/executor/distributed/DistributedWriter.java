@@ -106,7 +106,7 @@ public final class DistributedWriter implements WriteSplitter {
                                 planner,
                                 new TaskScheduler(peers, settings, context.cancellation()),
                                 createClient(peers, context),
-                                RemoteSession.createRequest(context.session(), settings.groupName()));
+                                RemoteSession.createRequest(context, settings.groupName()));
                         return coordinator.writeParts(division.partFactory.apply(coordinator), progress);
                     }
                 });

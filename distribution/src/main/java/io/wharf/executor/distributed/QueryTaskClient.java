@@ -41,7 +41,7 @@ final class QueryTaskClient implements AutoCloseable {
         this.localWorker = localWorker;
         this.context = context;
         this.settings = settings;
-        this.queryTemplate = RemoteSession.createRequest(context.session(), settings.groupName());
+        this.queryTemplate = RemoteSession.createRequest(context, settings.groupName());
         this.transport = transport;
         this.peersById = Maps.uniqueIndex(peers, ScanPeer::nodeId);
     }

@@ -1,10 +1,13 @@
 package io.wharf.executor.distributed;
 
+import io.wharf.common.RoleQuota;
 import io.wharf.data.PartialSession;
 import io.wharf.data.SessionContext;
 import io.wharf.data.TimeZones;
+import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.executor.proto.PartRequest;
+import io.wharf.executor.proto.QuotaRecord;
 import io.wharf.executor.proto.SessionRecord;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +22,25 @@ final class RemoteSession implements PartialSession {
         this.timeZone = TimeZones.getZoneById(record.getTimeZone());
     }
 
-    /** Returns the fields that identify the coordinator's release, group and session. */
-    static PartRequest createRequest(SessionContext session, String groupName) {
+    /** Returns the fields that identify the coordinator's release, group, session and role. */
+    static PartRequest createRequest(ExecutionContext context, String groupName) {
+        RoleQuota quota = context.cancellation().getQuota();
         return PartRequest.newBuilder()
                 .setProtocolVersion(ScanWorker.PROTOCOL_VERSION)
                 .setGroupName(groupName)
-                .setSession(encodeSession(session))
+                .setSession(encodeSession(context.session()))
+                .setQuota(QuotaRecord.newBuilder()
+                        .setRoleName(quota.roleName())
+                        .setMaxLargeQueryCount(quota.maxLargeQueryCount())
+                        .setMaxSpillBytes(quota.maxSpillBytes()))
                 .build();
+    }
+
+    static RoleQuota decodeQuota(PartRequest request) {
+        QuotaRecord quota = request.getQuota();
+        return request.hasQuota()
+                ? new RoleQuota(quota.getRoleName(), quota.getMaxLargeQueryCount(), quota.getMaxSpillBytes())
+                : RoleQuota.NONE;
     }
 
     private static SessionRecord encodeSession(SessionContext session) {

@@ -89,7 +89,7 @@ public final class ScanWorker {
 
     ExecutionContext createContext(PartRequest request, SessionContext session, Cancellation cancellation)
             throws InvalidProtocolBufferException {
-        cancellation.setRoleName(session.getUserName());
+        cancellation.setQuota(RemoteSession.decodeQuota(request));
         return new ExecutionContext(
                 TableSubsets.decodeSnapshot(storage, request.getTablesList()),
                 List.of(),

@@ -181,7 +181,7 @@ final class TaskScheduler {
         private void startAttempt(int taskIndex, String nodeId) {
             waitingIndexes.removeIf(index -> index == taskIndex);
             Cancellation attemptCancellation = new Cancellation();
-            attemptCancellation.setRoleName(cancellation.getRoleName());
+            attemptCancellation.setQuota(cancellation.getQuota());
             Attempt<R> attempt = new Attempt<>(
                     taskIndex,
                     nodeId,

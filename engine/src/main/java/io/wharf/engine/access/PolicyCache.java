@@ -50,6 +50,11 @@ public final class PolicyCache implements PolicyStore {
         return current.policy();
     }
 
+    /** Returns the last policy that was read, however old. It does not block. */
+    public AccessPolicy peekPolicy() {
+        return copy.policy();
+    }
+
     /** Starts a read, which also finishes the changes that a failed node has left pending or unapplied. It does not block. */
     public void requestRefresh() {
         if (!refreshing.get() && refreshing.compareAndSet(false, true)) {

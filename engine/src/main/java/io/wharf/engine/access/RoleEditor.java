@@ -7,10 +7,12 @@ import io.wharf.catalog.ScramVerifier;
 import io.wharf.catalog.SessionDefault;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.Database;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.engine.settings.RoleLimits;
 import io.wharf.engine.settings.Setting;
 import io.wharf.engine.settings.Settings;
 import io.wharf.sql.command.AccessCommand;
@@ -32,14 +34,16 @@ public final class RoleEditor {
 
     private final PolicyStore policies;
     private final Principal user;
+    private final Consumer<FormatFeature> requireFeature;
 
     /** {@code user} has the current policy. */
-    public RoleEditor(PolicyStore policies, Principal user) {
+    public RoleEditor(PolicyStore policies, Principal user, Consumer<FormatFeature> requireFeature) {
+        this.requireFeature = requireFeature;
         this.policies = policies;
         this.user = user;
     }
 
-    static Role getRole(AccessPolicy policy, String name) {
+    public static Role getRole(AccessPolicy policy, String name) {
         return policy.findRole(name)
                 .orElseThrow(() ->
                         new WharfException(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)));
@@ -52,7 +56,8 @@ public final class RoleEditor {
             throw new WharfException(SqlState.RESERVED_NAME, "role name \"%s\" is reserved".formatted(name));
         }
         Role role = applyOptions(
-                new Role(UUID.randomUUID().toString(), name, false, false, false, null, Set.of(), false, Map.of()),
+                new Role(
+                        UUID.randomUUID().toString(), name, false, false, false, null, Set.of(), false, Map.of(), null),
                 command.options(),
                 createVerifier(command.options()));
         boolean existed = user.getPolicy().findRole(name).isPresent();
@@ -71,6 +76,7 @@ public final class RoleEditor {
         if (!name.equals(user.getRoleName())
                 || options.superuser() != null
                 || options.canLogin() != null
+                || options.connectionLimit() != null
                 || options.bypassesRowSecurity() != null
                 || options.canCreateDatabase() != null) {
             user.requireSuperuser("alter role");
@@ -156,13 +162,16 @@ public final class RoleEditor {
             throw WharfException.createUnsupported("a default of " + key).withHint("Set default_" + key + ".");
         } else if (key.equals(Settings.ROLE) && !value.equals(Settings.NO_ROLE)) {
             Role _ = user.resolveOwnRole(value);
+        } else if (RoleLimits.KEYS.contains(key)) {
+            requireFeature.accept(FormatFeature.ROLE_LIMITS);
         }
         policies.updatePolicy(policy -> policy.putDefault(new SessionDefault(scope, key, value)));
     }
 
-    /** As in PostgreSQL, only a superuser changes the default of a custom parameter. */
+    /** As in PostgreSQL, only a superuser changes the default of a custom parameter or a limit. */
     private boolean mayChangeDefault(String key) {
-        return user.isSuperuser() || !(key.contains(".") || key.equals(Settings.REPLICATION_ROLE));
+        return user.isSuperuser()
+                || !(key.contains(".") || key.equals(Settings.REPLICATION_ROLE) || RoleLimits.KEYS.contains(key));
     }
 
     public void changeMembership(AccessCommand.ChangeMembership command) {
@@ -230,7 +239,14 @@ public final class RoleEditor {
         return ScramVerifier.parseVerifier(password).orElseGet(() -> ScramVerifier.createFromPassword(password));
     }
 
-    private static Role applyOptions(Role role, RoleOptions options, @Nullable ScramVerifier newVerifier) {
+    private Role applyOptions(Role role, RoleOptions options, @Nullable ScramVerifier newVerifier) {
+        Integer connectionLimit = role.connectionLimit();
+        if (options.connectionLimit() != null) {
+            connectionLimit = options.connectionLimit() < 0 ? null : options.connectionLimit();
+        }
+        if (connectionLimit != null) {
+            requireFeature.accept(FormatFeature.ROLE_LIMITS);
+        }
         return new Role(
                 role.id(),
                 role.name(),
@@ -240,6 +256,7 @@ public final class RoleEditor {
                 options.changesPassword() ? newVerifier : role.verifier(),
                 role.parentRoles(),
                 Objects.requireNonNullElse(options.bypassesRowSecurity(), role.bypassesRowSecurity()),
-                role.membershipMicros());
+                role.membershipMicros(),
+                connectionLimit);
     }
 }

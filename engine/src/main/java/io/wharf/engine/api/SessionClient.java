@@ -35,6 +35,11 @@ public interface SessionClient {
         return true;
     }
 
+    /** Returns whether the session counts toward the connection limit of its role. */
+    default boolean isConnection() {
+        return false;
+    }
+
     /** Reports the value of a setting that the protocol tracks, such as {@code TimeZone}. */
     void reportSetting(String name, String value);
 

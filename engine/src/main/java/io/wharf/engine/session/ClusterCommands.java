@@ -126,7 +126,8 @@ final class ClusterCommands {
     }
 
     private RoleEditor editRoles() {
-        return new RoleEditor(policies, session.getAccess().getCurrentPrincipal());
+        return new RoleEditor(
+                policies, session.getAccess().getCurrentPrincipal(), session.services.commitService()::requireFeature);
     }
 
     private GrantEditor editGrants() {

@@ -48,12 +48,11 @@ final class IndexBuilder {
     /** Builds the indexes that a commit has just declared. The commit stands whatever happens, and maintenance finishes what is left. */
     void buildNewIndexes(Multimap<Long, Long> layoutIdsByTableId) {
         try {
-            var _ = session.activeStatement.runPhase(
-                    session.settings.getValues().getStatementTimeoutMillis(), () -> {
-                        layoutIdsByTableId.forEach(this::completeIndex);
-                        layoutIdsByTableId.forEach((tableId, layoutId) -> buildProjection(tableId, layoutId, false));
-                        return true;
-                    });
+            var _ = session.activeStatement.runPhase(session.getStatementTimeoutMillis(), () -> {
+                layoutIdsByTableId.forEach(this::completeIndex);
+                layoutIdsByTableId.forEach((tableId, layoutId) -> buildProjection(tableId, layoutId, false));
+                return true;
+            });
         } catch (WharfException | StoreUnavailableException failure) {
             LOGGER.debug("An index build is left to maintenance", failure);
             session.sendNotice("the index exists, and its build continues in the background: " + failure.getMessage());

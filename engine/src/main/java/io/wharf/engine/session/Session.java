@@ -4,6 +4,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SqlType;
+import io.wharf.engine.access.RoleEditor;
 import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.api.SqlSession;
 import io.wharf.engine.api.SqlSession.StatementResult;
@@ -78,8 +79,11 @@ public final class Session implements SqlSession {
         commands = new CommandExecutor(state);
         utilities = new UtilityExecutor(state, commands);
         settingReporter = client::reportSetting;
+        services.sessions()
+                .addSession(
+                        state,
+                        RoleEditor.getRole(state.loginAccess.getPrincipal().getPolicy(), userName));
         state.settings.reportChanges(settingReporter);
-        services.sessions().addSession(state);
     }
 
     @Override
@@ -348,10 +352,10 @@ public final class Session implements SqlSession {
     }
 
     private <T> T runPhase(Supplier<T> work) {
-        return state.activeStatement.runPhase(state.settings.getValues().getStatementTimeoutMillis(), work);
+        return state.activeStatement.runPhase(state.getStatementTimeoutMillis(), work);
     }
 
     private <T> T runPreparation(Supplier<T> work) {
-        return state.activeStatement.prepareNextRun(state.settings.getValues().getStatementTimeoutMillis(), work);
+        return state.activeStatement.prepareNextRun(state.getStatementTimeoutMillis(), work);
     }
 }

@@ -140,6 +140,9 @@ final class SessionInformation implements ClusterInformation {
                 role.bypassesRowSecurity(),
                 "rolcanlogin",
                 role.canLogin()));
+        if (role.connectionLimit() != null) {
+            row.put("rolconnlimit", role.connectionLimit());
+        }
         List<String> defaults = formatDefaults(new SessionDefault.Scope(role.id(), null));
         if (!defaults.isEmpty()) {
             row.put("rolconfig", defaults);

@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.catalog.NodeRecord;
+import io.wharf.catalog.Role;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.engine.api.RunningStatement;
@@ -46,8 +47,23 @@ public final class SessionRegistry {
         return sessionsByProcessId.get(processId);
     }
 
-    void addSession(SessionState session) {
+    /** Throws 53300 if the session would exceed the connection limit of {@code role}. Sessions that the node opens itself do not count. */
+    synchronized void addSession(SessionState session, Role role) {
+        Integer limit = role.connectionLimit();
+        if (limit != null && !role.superuser() && session.client.isConnection() && countConnections(role) >= limit) {
+            throw new WharfException(
+                            SqlState.TOO_MANY_CONNECTIONS,
+                            "too many connections for role \"%s\"".formatted(role.name()))
+                    .withDetail("Its connection limit is %d on each node.".formatted(limit));
+        }
         sessionsByProcessId.put(session.processId, session);
+    }
+
+    private long countConnections(Role role) {
+        return getSessions().stream()
+                .filter(session -> session.client.isConnection()
+                        && session.loginAccess.getRoleId().equals(role.id()))
+                .count();
     }
 
     void removeSession(SessionState session) {

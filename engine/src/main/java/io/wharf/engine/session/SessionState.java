@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimap;
+import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.DatabaseSetting;
 import io.wharf.catalog.PendingPolicy;
 import io.wharf.commit.CommitService;
@@ -18,6 +19,7 @@ import io.wharf.engine.api.SessionClient;
 import io.wharf.engine.history.HistoryEntry;
 import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.SessionLocks;
+import io.wharf.engine.settings.RoleLimits;
 import io.wharf.engine.settings.SessionSettings;
 import io.wharf.engine.settings.Setting;
 import io.wharf.engine.settings.SettingValues;
@@ -66,6 +68,8 @@ final class SessionState implements TransactionManager.Listener {
 
     /** By id, the role that created each temporary relation under SET ROLE. */
     final Map<Long, String> temporaryOwnerNames = new ConcurrentHashMap<>(0);
+
+    private volatile Map.@Nullable Entry<AccessPolicy, RoleLimits> resolvedLimits;
 
     final SessionLocks locks;
     final Cursors cursors;
@@ -130,10 +134,9 @@ final class SessionState implements TransactionManager.Listener {
 
     /** The client's values override the defaults of the role and the database. A default role that the user may not set is skipped. */
     private SettingValues createInitialValues(Map<String, String> serverValues, Map<String, String> startupSettings) {
-        Map<String, String> defaults = new HashMap<>(policies.getPolicy()
-                .resolveDefaults(
-                        loginAccess.getRoleId(),
-                        isAdministrative() ? null : database.getDatabase().getId()));
+        Map<String, String> defaults =
+                new HashMap<>(policies.getPolicy().resolveDefaults(loginAccess.getRoleId(), findDatabaseId()));
+        startupSettings.keySet().forEach(name -> RoleLimits.rejectChange(Settings.getSetting(name)));
         Principal user = loginAccess.getPrincipal();
         if (startupSettings.keySet().stream()
                 .anyMatch(name -> Settings.getSetting(name).getKey().equals(Settings.REPLICATION_ROLE))) {
@@ -152,6 +155,25 @@ final class SessionState implements TransactionManager.Listener {
                 Settings.IS_SUPERUSER,
                 Settings.formatBoolean(assumeRole(values.getCurrentUserName()).isSuperuser()));
         return SettingValues.create(defaults, startupSettings);
+    }
+
+    private @Nullable String findDatabaseId() {
+        return isAdministrative() ? null : database.getDatabase().getId();
+    }
+
+    /** Returns those of the user who logged in, whatever the current role. */
+    RoleLimits getLimits() {
+        AccessPolicy policy = services.policies().peekPolicy();
+        Map.Entry<AccessPolicy, RoleLimits> resolved = resolvedLimits;
+        if (resolved == null || !resolved.getKey().equals(policy)) {
+            resolved = Map.entry(policy, RoleLimits.resolveLimits(policy, userName, findDatabaseId()));
+            resolvedLimits = resolved;
+        }
+        return resolved.getValue();
+    }
+
+    long getStatementTimeoutMillis() {
+        return getLimits().limitTimeout(settings.getValues().getStatementTimeoutMillis());
     }
 
     private static void checkReplicationRoleAccess(Principal user) {
@@ -314,12 +336,16 @@ final class SessionState implements TransactionManager.Listener {
                 Settings.formatIsolationLevel(transactions.getTransaction().getIsolationLevel());
             case Settings.TRANSACTION_READ_ONLY ->
                 Settings.formatBoolean(transactions.getTransaction().isReadOnly());
-            default -> settings.getValues().findValue(key);
+            default ->
+                RoleLimits.KEYS.contains(key)
+                        ? getLimits().valuesByKey().get(key)
+                        : settings.getValues().findValue(key);
         };
     }
 
     /** Sets a parameter, to its initial value if {@code value} is null. */
     void changeSetting(Setting setting, @Nullable String value, boolean transactionLocal) {
+        RoleLimits.rejectChange(setting);
         Transaction transaction = transactions.getTransaction();
         switch (setting.getKey()) {
             case Settings.TRANSACTION_ISOLATION ->

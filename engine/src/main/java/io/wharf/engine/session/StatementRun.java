@@ -108,7 +108,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
         this.context =
                 new StatementContext(session, statement.convertParameters(parameters), cancellation, batchContext);
         this.planContext = context;
-        cancellation.setRoleName(session.userName);
+        cancellation.setQuota(session.getLimits().quota());
         this.transaction = session.transactions.getTransaction();
     }
 
@@ -209,7 +209,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     /** Returns the session's statement_timeout, which may have changed since a cursor was declared. */
     long getCurrentTimeoutMillis() {
-        return session.settings.getValues().getStatementTimeoutMillis();
+        return session.getStatementTimeoutMillis();
     }
 
     SettingValues getSettingValues() {

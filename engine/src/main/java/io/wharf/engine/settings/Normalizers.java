@@ -1,6 +1,7 @@
 package io.wharf.engine.settings;
 
 import com.google.common.base.Splitter;
+import io.wharf.common.RoleQuota;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.TimeZones;
@@ -14,6 +15,9 @@ import java.util.regex.Pattern;
 /** The value syntaxes of run-time parameters. A valid value whose behaviour Wharf lacks is error 0A000. */
 final class Normalizers {
     private static final Pattern DURATION = Pattern.compile("\\s*([0-9]+(?:\\.[0-9]*)?)\\s*(us|ms|s|min|h|d)?\\s*");
+    private static final Pattern SIZE = Pattern.compile("\\s*([0-9]+(?:\\.[0-9]*)?)\\s*(kB|MB|GB|TB)?\\s*");
+    private static final List<String> SIZE_UNITS = List.of("kB", "MB", "GB", "TB");
+    private static final String NO_LIMIT = "-1";
     private static final Pattern HOURS = Pattern.compile("[+-]?[0-9]{1,2}(\\.[0-9]+)?");
     private static final List<Map.Entry<String, Double>> MILLIS_BY_UNIT = List.of(
             Map.entry("d", 86_400_000d),
@@ -51,6 +55,34 @@ final class Normalizers {
             throw createInvalidValue(name, value);
         }
         return value;
+    }
+
+    static String normalizeCountLimit(String name, String value) {
+        return value.equals(NO_LIMIT) ? value : normalizeCount(name, value);
+    }
+
+    /** Prints a size in the largest unit that divides it. */
+    static String normalizeSizeLimit(String name, String value) {
+        long kibibytes = parseSizeLimit(name, value) >> 10;
+        if (kibibytes <= 0) {
+            return Long.toString(kibibytes);
+        }
+        int unitIndex = Math.min(Long.numberOfTrailingZeros(kibibytes) / 10, SIZE_UNITS.size() - 1);
+        return (kibibytes >> (10 * unitIndex)) + SIZE_UNITS.get(unitIndex);
+    }
+
+    /** Returns bytes, or -1 for no limit. A number without a unit counts kB. */
+    static long parseSizeLimit(String name, String value) {
+        if (value.equals(NO_LIMIT)) {
+            return RoleQuota.NO_LIMIT;
+        }
+        Matcher matcher = SIZE.matcher(value);
+        if (!matcher.matches()) {
+            throw createInvalidValue(name, value)
+                    .withHint("Valid units for this parameter are \"kB\", \"MB\", \"GB\", and \"TB\".");
+        }
+        int unitIndex = matcher.group(2) == null ? 0 : SIZE_UNITS.indexOf(matcher.group(2));
+        return (long) Math.scalb(Double.parseDouble(matcher.group(1)), 10 * (unitIndex + 1));
     }
 
     static String normalizeBoolean(String name, String value) {

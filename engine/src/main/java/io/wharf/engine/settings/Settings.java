@@ -104,6 +104,17 @@ public final class Settings {
         add(LOCK_TIMEOUT, "0", duration, "The maximum wait for LOCK TABLE or an advisory lock; 0 disables it.");
         add("maintenance_work_mem", "64MB", text, "No effect: the node's configuration limits memory.");
         add("max_identifier_length", "63", constant, "The maximum identifier length.");
+        add(
+                RoleLimits.MAX_LARGE_QUERIES,
+                "-1",
+                Normalizers::normalizeCountLimit,
+                "How many large queries of the role each node computes at once; -1 is no limit.");
+        add(RoleLimits.MAX_STATEMENT_TIME, "0", duration, "The role's highest statement_timeout; 0 is no limit.");
+        add(
+                RoleLimits.TEMP_FILE_LIMIT,
+                "-1",
+                Normalizers::normalizeSizeLimit,
+                "The size of the role's spill files on each node; -1 is no limit.");
         add("max_index_keys", "32", constant, "The maximum number of primary key columns.");
         add("password_encryption", "scram-sha-256", restrictValues(text, "scram-sha-256"), "The password hash.");
         add(

@@ -68,8 +68,8 @@ public final class GeneralExecutor implements QueryExecutor, AutoCloseable {
     public GeneralExecutor(DataFileCache fileCache, GeneralExecutorSettings settings) {
         this.fileCache = fileCache;
         this.settings = settings;
-        this.lightLane = new Lane("light", settings.light(), settings);
-        this.heavyLane = new Lane("heavy", settings.heavy(), settings);
+        this.lightLane = new Lane("light", settings.light(), settings, false);
+        this.heavyLane = new Lane("heavy", settings.heavy(), settings, true);
         interruptTask = timer.scheduleWithFixedDelay(
                 FatalErrors.guardTask(() -> {
                     lightLane.enforceDeadlines();

@@ -1,7 +1,10 @@
 package io.wharf.executor.general;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
+import io.wharf.common.RoleQuota;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.AdmissionQueue;
 import io.wharf.executor.worker.PrintedQuery;
@@ -10,6 +13,7 @@ import io.wharf.executor.worker.WorkerLostException;
 import io.wharf.executor.worker.WorkerSettings;
 import io.wharf.executor.worker.WorkerSupervisor;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,11 +31,31 @@ final class Lane implements AutoCloseable {
     private final AdmissionQueue admission;
     private final AdmissionQueue fetchAdmission;
     private final AdmissionQueue reruns;
+    private final boolean limitsRoles;
+    /** A queue lasts while a query runs or waits in it. */
+    private final LoadingCache<RoleQuota, AdmissionQueue> roleQueues;
+
+    private final SpillQuotas spillQuotas;
     private final Set<ResultStream> openResults = ConcurrentHashMap.newKeySet();
     private final Map<PrintedQuery.Signature, String> callbackNames = new ConcurrentHashMap<>();
     private final AtomicInteger callbackCount = new AtomicInteger();
 
-    Lane(String name, GeneralExecutorSettings.LaneSettings settings, GeneralExecutorSettings executorSettings) {
+    /** @param limitsRoles whether the lane's queries count as large in a {@link RoleQuota} */
+    Lane(
+            String name,
+            GeneralExecutorSettings.LaneSettings settings,
+            GeneralExecutorSettings executorSettings,
+            boolean limitsRoles) {
+        this.limitsRoles = limitsRoles;
+        this.roleQueues = Caffeine.newBuilder()
+                .weakValues()
+                .executor(Runnable::run)
+                .build(quota -> new AdmissionQueue(
+                        "the other queries of role \"%s\", which has max_large_queries = %d,"
+                                .formatted(quota.roleName(), quota.maxLargeQueryCount()),
+                        quota.maxLargeQueryCount(),
+                        settings.delayLimits(),
+                        Ticker.systemTicker()));
         this.name = name;
         this.settings = settings;
         this.stalledResultTimeout = executorSettings.stalledResultTimeout();
@@ -52,6 +76,17 @@ final class Lane implements AutoCloseable {
                         settings.computeHeapBytes(),
                         settings.idlePriority()),
                 executorSettings.spillDirectory());
+        this.spillQuotas = new SpillQuotas(worker::measureSpillBytes);
+    }
+
+    /** Runs {@code work} once the statement's role is within its number of large queries. See {@link AdmissionQueue#runWithPermit}. */
+    void runWithinQuota(boolean isAdmitted, Cancellation cancellation, Runnable work) {
+        RoleQuota quota = cancellation.getQuota();
+        if (limitsRoles && quota.maxLargeQueryCount() > 0) {
+            roleQueues.get(quota).runWithPermit(isAdmitted, cancellation, work);
+        } else {
+            work.run();
+        }
     }
 
     String getName() {
@@ -120,6 +155,11 @@ final class Lane implements AutoCloseable {
     void enforceDeadlines() {
         admission.refuseExcessRequests();
         fetchAdmission.refuseExcessRequests();
+        roleQueues.asMap().values().forEach(AdmissionQueue::refuseExcessRequests);
+        spillQuotas.enforceLimits(openResults.stream()
+                .sorted(Comparator.comparingLong(ResultStream::getStartNanos))
+                .map(ResultStream::getCancellation)
+                .toList());
         openResults.forEach(ResultStream::interruptIfDue);
     }
 

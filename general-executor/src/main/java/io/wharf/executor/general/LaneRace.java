@@ -67,7 +67,7 @@ final class LaneRace {
     /** The result also serves the later reads of rows, so its listener lasts as long as the statement. */
     private static Cancellation deriveCancellation(Cancellation statement) {
         Cancellation derived = new Cancellation();
-        derived.setRoleName(statement.getRoleName());
+        derived.setQuota(statement.getQuota());
         derived.setDeadlineNanos(statement.getDeadlineNanos());
         var _ = statement.addListener(() -> {
             try {

@@ -35,6 +35,7 @@ final class ResultStream implements RowStream {
     private final AdmissionQueue admission;
     private final DataFileCache fileCache;
     private final Cancellation cancellation;
+    private final long startNanos = System.nanoTime();
     private final BatchQueue buffer = new BatchQueue(List.of());
     private final ReentrantLock lock = new ReentrantLock();
     /** Undoes what {@link #startQuery} has acquired, last first. */
@@ -100,6 +101,14 @@ final class ResultStream implements RowStream {
             close();
             throw new WharfException(SqlState.QUERY_CANCELED, "the query exceeded the timeout " + timeout);
         }
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    Cancellation getCancellation() {
+        return cancellation;
     }
 
     /** Makes {@link #startQuery} fail if it needs a block that is not cached. */
@@ -205,14 +214,16 @@ final class ResultStream implements RowStream {
         Thread.interrupted();
         lock.lock();
         try {
-            admission.runWithPermit(isAdmitted, cancellation, () -> {
+            Runnable fetchRows = () -> {
                 WorkerMessage request = prepareRequest.get();
                 WorkerMessage.Rows rows = Objects.requireNonNull(source).apply(request);
                 rows.batches().forEach(buffer::addBatch);
                 if (rows.isLast()) {
                     releaseQuery();
                 }
-            });
+            };
+            lane.runWithinQuota(
+                    isAdmitted, cancellation, () -> admission.runWithPermit(isAdmitted, cancellation, fetchRows));
             lastReadNanos = System.nanoTime();
         } catch (RuntimeException | Error failure) {
             close();

@@ -36,6 +36,9 @@ import java.util.stream.Stream;
  * the connections that begin with the token.
  */
 public final class QueryWorker {
+    /** Relative to the working directory. */
+    static final Path SPILL_DIRECTORY = Path.of("spill");
+
     static final String SOCKET_NAME = "socket";
     static final String READY_LINE = "ready";
 
@@ -50,7 +53,7 @@ public final class QueryWorker {
         instance = DuckDbInstance.open(new DuckDbSettings(
                 settings.threadCount(),
                 settings.memoryLimitBytes(),
-                Path.of(settings.name() + "-spill"),
+                SPILL_DIRECTORY,
                 List.of(),
                 settings.idlePriority()));
         FloatAggregates.registerAll(instance::registerAggregate);

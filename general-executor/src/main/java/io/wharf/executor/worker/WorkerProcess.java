@@ -9,6 +9,7 @@ import io.wharf.common.WharfException;
 import io.wharf.common.cpu.ProcessCpu;
 import io.wharf.common.cpu.SharedCpu;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.NotSerializableException;
 import java.net.UnixDomainSocketAddress;
@@ -17,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Queue;
 import java.util.UUID;
@@ -121,6 +123,12 @@ final class WorkerProcess {
         // The text of the error may quote another session's query, so only the log has it.
         return new WorkerLostException(
                 createError(SqlState.SYSTEM_ERROR, "was restarted after an internal error of DuckDB", error));
+    }
+
+    /** A file that the process deletes meanwhile counts as empty. */
+    long measureSpillBytes() {
+        File[] files = directory.resolve(QueryWorker.SPILL_DIRECTORY).toFile().listFiles();
+        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
     }
 
     /** Returns when the process has exited and its directory is deleted, or after {@link #EXIT_TIMEOUT}. */

@@ -44,6 +44,15 @@ public final class WorkerSupervisor implements AutoCloseable {
         return getOrStartProcess().acquireConnection(cancellation);
     }
 
+    /** Returns the size of the current process's spill files. */
+    public long measureSpillBytes() {
+        WorkerProcess current;
+        synchronized (this) {
+            current = process;
+        }
+        return current == null ? 0 : current.measureSpillBytes();
+    }
+
     @Override
     public void close() {
         WorkerProcess lastProcess;

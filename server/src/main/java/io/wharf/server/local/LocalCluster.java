@@ -116,7 +116,8 @@ public final class LocalCluster {
                                         ScramVerifier.createFromPassword(layout.password()),
                                         role.parentRoles(),
                                         role.bypassesRowSecurity(),
-                                        role.membershipMicros())))
+                                        role.membershipMicros(),
+                                        role.connectionLimit())))
                                 .orElse(policy));
             } catch (StoreUnavailableException exception) {
                 // The next attempt continues this one.

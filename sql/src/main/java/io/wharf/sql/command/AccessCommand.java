@@ -5,12 +5,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that changes roles, or privileges on databases or compute groups. It is not transactional. */
 public sealed interface AccessCommand extends Command.Utility {
-    /** A null flag leaves that attribute as it is. If {@code changesPassword}, a null {@code password} removes it. */
+    /** A null attribute stays as it is, and a {@code connectionLimit} of -1 is none. If {@code changesPassword}, a null {@code password} removes it. */
     record RoleOptions(
             @Nullable Boolean superuser,
             @Nullable Boolean canLogin,
             @Nullable Boolean canCreateDatabase,
             @Nullable Boolean bypassesRowSecurity,
+            @Nullable Integer connectionLimit,
             boolean changesPassword,
             @Nullable String password) {
         /** Omits the password. */

@@ -1,5 +1,8 @@
 package io.wharf.sql.parser;
 
+import com.google.common.primitives.Ints;
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.command.AccessCommand;
 import io.wharf.sql.command.AccessEdit;
@@ -69,6 +72,7 @@ final class AccessParser {
         Boolean canLogin = defaultCanLogin;
         Boolean canCreateDatabase = null;
         Boolean bypassesRowSecurity = null;
+        Integer connectionLimit = null;
         boolean changesPassword = false;
         String password = null;
         tokens.accept("with");
@@ -80,6 +84,7 @@ final class AccessParser {
                 case "login", "nologin" -> canLogin = enabled;
                 case "createdb", "nocreatedb" -> canCreateDatabase = enabled;
                 case "bypassrls", "nobypassrls" -> bypassesRowSecurity = enabled;
+                case "connection" -> connectionLimit = parseConnectionLimit();
                 case "password" -> {
                     changesPassword = true;
                     password = tokens.accept("null")
@@ -94,7 +99,23 @@ final class AccessParser {
             }
         }
         return new AccessCommand.RoleOptions(
-                superuser, canLogin, canCreateDatabase, bypassesRowSecurity, changesPassword, password);
+                superuser,
+                canLogin,
+                canCreateDatabase,
+                bypassesRowSecurity,
+                connectionLimit,
+                changesPassword,
+                password);
+    }
+
+    private int parseConnectionLimit() {
+        tokens.expect("limit");
+        String text = tokens.parseOptionValue();
+        Integer limit = Ints.tryParse(text);
+        if (limit == null || limit < -1) {
+            throw new WharfException(SqlState.INVALID_PARAMETER_VALUE, "invalid connection limit: " + text);
+        }
+        return limit;
     }
 
     private @Nullable Command parseOwnerChange() {
