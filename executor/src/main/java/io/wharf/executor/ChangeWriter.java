@@ -142,11 +142,16 @@ public final class ChangeWriter implements AutoCloseable {
 
     /** The first step of {@link #applyBatch}. Returns the changes that take effect. */
     public RowBatch deleteOldRows(RowBatch changes) {
-        return dropRows(
+        RowBatch effective = dropRows(
                 changes,
                 repeatPolicy == Write.RepeatPolicy.FAIL_AS_CARDINALITY_VIOLATION
                         ? deleteUpsertedRows(changes)
                         : deleteAddressedRows(changes));
+        TargetValues values = TargetValues.detachFrom(changes);
+        if (values != null) {
+            values.offerRows((LongVector) effective.getColumn(Write.DELETED_ADDRESS_INDEX), writer);
+        }
+        return effective;
     }
 
     /** Returns the indexes of the changes to skip, because they have failed the WHERE of DO UPDATE. */

@@ -121,13 +121,7 @@ public final class DistributedWriter implements WriteSplitter {
                 peerSupplier,
                 this::createClient,
                 // A task parses on one thread, unlike a query.
-                new ScanSettings(
-                        settings.nodeId(),
-                        settings.groupName(),
-                        settings.minRowCount(),
-                        settings.pingTimeout(),
-                        settings.minStragglerTimeout(),
-                        store.getReaderCount()));
+                settings.withSlotCount(store.getReaderCount()));
     }
 
     /** A statement that skips repeated rows or keys needs all changes of one row or key in one part. */

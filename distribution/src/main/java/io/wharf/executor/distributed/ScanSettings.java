@@ -17,6 +17,10 @@ public record ScanSettings(
         Duration pingTimeout,
         Duration minStragglerTimeout,
         int slotCount) {
+    ScanSettings withSlotCount(int count) {
+        return new ScanSettings(nodeId, groupName, minRowCount, pingTimeout, minStragglerTimeout, count);
+    }
+
     public static ScanSettings createDefault(String nodeId, String groupName, long minRowCount) {
         return new ScanSettings(
                 nodeId,

@@ -69,6 +69,14 @@ final class TaskScheduler {
         this.cancellation = cancellation;
     }
 
+    /** Returns a scheduler for the nodes that have not failed, with {@code slotFactor} times their slots. Several threads may call it. */
+    TaskScheduler copyScheduler(int slotFactor) {
+        TaskScheduler copy =
+                new TaskScheduler(List.of(), settings.withSlotCount(slotFactor * settings.slotCount()), cancellation);
+        copy.nodeIds.addAll(nodeIds.subList(1, nodeIds.size()));
+        return copy;
+    }
+
     /** Returns the nodes that have not failed. */
     List<String> getNodeIds() {
         return nodeIds;

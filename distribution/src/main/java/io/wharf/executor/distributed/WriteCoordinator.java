@@ -1,5 +1,11 @@
 package io.wharf.executor.distributed;
 
+import io.wharf.table.write.MergeTaskRunner;
+import io.wharf.table.proto.RunMergeResult;
+import io.wharf.table.proto.RunMergeTask;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ByteString;
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
@@ -96,7 +102,7 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                             .setFileRowCount(Math.clamp(fileRowCount, 1, Integer.MAX_VALUE))));
         }
         List<ByteString> writtenParts = new ArrayList<>();
-        runStage("sort", tasks, (_, _, response) -> writtenParts.add(response.getPart()));
+        runStage("sort", scheduler, tasks, (_, _, response) -> writtenParts.add(response.getPart()));
         planner = planner.withSnapshot(assembler.addTemporaryTable(planner.snapshot(), table, writtenParts));
         return new Plan.TableScan(table, symbols, null);
     }
@@ -136,7 +142,7 @@ final class WriteCoordinator implements RangeJoin.Sorter {
             List<TaskScheduler.Task<WriteResponse>> tasks, ObjLongConsumer<WriteResponse> listener) {
         Map<String, List<Integer>> partIndexesByNodeId = new HashMap<>();
         AtomicLong rowCount = new AtomicLong();
-        runStage("write", tasks, (partIndex, nodeId, response) -> {
+        runStage("write", scheduler, tasks, (partIndex, nodeId, response) -> {
             if (!assembler.addPart(partIndex, response.getPart())) {
                 throw ChangeWriter.createRepeatedRowError(write.kind());
             }
@@ -154,22 +160,64 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                                 .setQuery(queryTemplate)
                                 .setKeyCheck(check.get())
                                 .build()))));
-        runStage("key check", checks, (_, _, _) -> {});
-        return new WriteSplitter.Result(assembler.finishWrite(), rowCount.get());
+        runStage("key check", scheduler, checks, (_, _, _) -> {});
+        return new WriteSplitter.Result(assembler.finishWrite(new GroupMerges()), rowCount.get());
+    }
+
+    /** Each call has a scheduler of its own, since the merges of several layouts run at the same time. */
+    private final class GroupMerges implements MergeTaskRunner {
+        /** A task of a merge uses one core, and a part of a write two. */
+        private static final int TASKS_PER_SLOT = 2;
+
+        @Override
+        public int getSlotCount() {
+            return scheduler.getNodeIds().size() * planner.slotCount() * TASKS_PER_SLOT;
+        }
+
+        @Override
+        public List<RunMergeResult> runTasks(List<RunMergeTask> mergeTasks) {
+            TaskScheduler mergeScheduler = scheduler.copyScheduler(TASKS_PER_SLOT);
+            List<String> nodeIds = mergeScheduler.getNodeIds();
+            ByteString target = assembler.encodeTarget(write.table(), List.of());
+            List<TaskScheduler.Task<WriteResponse>> tasks = new ArrayList<>();
+            for (RunMergeTask task : mergeTasks) {
+                tasks.add(createRequestTask(nodeIds.get(tasks.size() % nodeIds.size()), () -> createRequest(write)
+                        .setQuery(queryTemplate)
+                        .setTarget(target)
+                        .setMergeTask(task.toByteString())
+                        .build()));
+            }
+            Map<Integer, RunMergeResult> results = new TreeMap<>();
+            runStage(
+                    "merge",
+                    mergeScheduler,
+                    tasks,
+                    (index, _, response) -> results.put(index, parseMergeResult(response.getMergeResult())));
+            return List.copyOf(results.values());
+        }
+    }
+
+    private static RunMergeResult parseMergeResult(ByteString bytes) {
+        try {
+            return RunMergeResult.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private void runStage(
             String name,
+            TaskScheduler stageScheduler,
             List<TaskScheduler.Task<WriteResponse>> tasks,
             TaskScheduler.ResultHandler<WriteResponse> handler) {
         long startNanos = System.nanoTime();
-        scheduler.runTasks(tasks, handler);
+        stageScheduler.runTasks(tasks, handler);
         LOG.info(
                 "the {} stage for table {} ran {} tasks on {} nodes in {} ms",
                 name,
                 write.table().name(),
                 tasks.size(),
-                scheduler.getNodeIds().size(),
+                stageScheduler.getNodeIds().size(),
                 (System.nanoTime() - startNanos) / 1_000_000);
     }
 

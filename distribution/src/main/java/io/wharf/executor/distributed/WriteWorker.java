@@ -54,12 +54,23 @@ public final class WriteWorker {
             PartTargets.checkKeys(storage, request.getKeyCheck(), ChangeWriter.getKeyPolicy(repeatPolicy));
             return WriteResponse.getDefaultInstance();
         }
+        if (!request.getMergeTask().isEmpty()) {
+            return WriteResponse.newBuilder()
+                    .setMergeResult(cancellation.runWithCancellableWaits(
+                            PartTargets.decodeMergeTask(storage, request.getTarget(), request.getMergeTask())))
+                    .build();
+        }
         ExecutionContext context = scanWorker.createContext(request.getQuery(), session, cancellation);
         if (!request.getLoadTask().isEmpty()) {
             return Objects.requireNonNull(loadWorker, "this node loads no files")
                     .runRemoteTask(request, context);
         }
         PartTargets.Target target = PartTargets.decodeTarget(storage, request.getTarget());
+        return cancellation.runWithCancellableWaits(() -> writePart(request, repeatPolicy, target, context));
+    }
+
+    private WriteResponse writePart(
+            WriteRequest request, Write.RepeatPolicy repeatPolicy, PartTargets.Target target, ExecutionContext context) {
         try (ChangeWriter writer = new ChangeWriter(
                 Write.Kind.valueOf(request.getKind()),
                 repeatPolicy,
@@ -69,7 +80,7 @@ public final class WriteWorker {
             try (RowStream changes = executor.prepareQuery(
                             PlanEncoding.decodePlan(request.getQuery().getPlan()))
                     .execute(context)) {
-                applyChanges(changes, writer, request.getFileRowCount(), cancellation);
+                applyChanges(changes, writer, request.getFileRowCount(), context.cancellation());
             }
             return WriteResponse.newBuilder()
                     .setPart(writer.getTableWriter().finishPart())

@@ -1,5 +1,8 @@
 package io.wharf.executor.bulk;
 
+import java.util.stream.Stream;
+import io.wharf.table.projection.ProjectionLayout;
+import io.wharf.executor.TargetValues;
 import com.google.common.collect.Iterators;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -43,6 +46,11 @@ final class KeyJoin implements TaskStream.TaskSource {
     private final RowStream source;
     private final MergeOperator merge;
     private final SegmentColumns targetColumns;
+
+    /** The columns that the changes need, and then the others of the table's projections. */
+    private final List<Symbol> symbols;
+
+    private final boolean attachesValues;
     private final ExecutionContext context;
     private final long maxWindowBytes;
     private final Runnable releaseAction;
@@ -62,6 +70,19 @@ final class KeyJoin implements TaskStream.TaskSource {
         this.source = source;
         this.merge = merge;
         this.targetColumns = new SegmentColumns(merge.getTarget(), files);
+        // If the changes need no column, the writer reads fewer rows: only the deleted ones.
+        List<ProjectionLayout> layouts =
+                merge.getTargetColumns().isEmpty() ? List.of() : ProjectionLayout.listLayouts(table);
+        this.attachesValues = !layouts.isEmpty();
+        this.symbols = Stream.concat(
+                        merge.getTargetColumns().stream(),
+                        layouts.stream()
+                                .flatMap(layout -> layout.getInputColumns().stream())
+                                .map(column -> merge.getTarget()
+                                        .columns()
+                                        .get(table.columns().indexOf(column))))
+                .distinct()
+                .toList();
         this.context = context;
         this.maxWindowBytes = maxWindowBytes;
         this.releaseAction = releaseAction;
@@ -79,7 +100,7 @@ final class KeyJoin implements TaskStream.TaskSource {
             TargetOrder order =
                     new TargetOrder(snapshot.getTable(table.id()), BulkKeyLookup.findKeys(snapshot, table.id(), keys));
             for (Supplier<TargetOrder.Slice> slice :
-                    order.sliceRows(segment -> targetColumns.computeMaxRowCount(segment, merge.getTargetColumns()))) {
+                    order.sliceRows(segment -> targetColumns.computeMaxRowCount(segment, symbols))) {
                 tasks.add(() -> joinSlice(window, slice.get()));
             }
         }
@@ -100,22 +121,23 @@ final class KeyJoin implements TaskStream.TaskSource {
             return Iterators.singletonIterator(merge.computeUnmatchedChanges(
                     slice.rowNumbers().length, window.selectRows(slice.rowNumbers()), context));
         }
-        List<Symbol> symbols = merge.getTargetColumns();
         return Iterators.transform(
                 targetColumns.readSlices(snapshot.getTable(table.id()), symbols, slice.addresses()), target -> {
                     int rowCount = target.rows().rowCount();
-                    ColumnVector addresses = new LongVector(
-                            SqlType.BIGINT,
-                            rowCount,
-                            null,
-                            Arrays.copyOfRange(slice.addresses(), target.startIndex(), target.startIndex() + rowCount));
-                    return merge.computeMatchedChanges(
+                    long[] addresses =
+                            Arrays.copyOfRange(slice.addresses(), target.startIndex(), target.startIndex() + rowCount);
+                    List<RowBatch> changes = merge.computeMatchedChanges(
                             rowCount,
                             window.selectRows(target.selectEntries(slice.rowNumbers())),
                             symbol -> symbols.contains(symbol)
                                     ? target.rows().getColumn(symbols.indexOf(symbol))
-                                    : addresses,
+                                    : new LongVector(SqlType.BIGINT, rowCount, null, addresses),
                             context);
+                    if (attachesValues) {
+                        changes.forEach(
+                                new TargetValues(addresses, targetColumns.listColumns(symbols), target.rows())::attachTo);
+                    }
+                    return changes;
                 });
     }
 

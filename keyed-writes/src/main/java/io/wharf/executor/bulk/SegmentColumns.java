@@ -63,7 +63,7 @@ record SegmentColumns(Plan.TableScan scan, DataFileCache files) {
         return (int) Math.max(1, Math.min(MAX_READ_BYTES / Math.max(1, rowBytes), MAX_WIDE_READ_BYTES / fixedBytes));
     }
 
-    private List<ColumnDefinition> listColumns(List<Symbol> symbols) {
+    List<ColumnDefinition> listColumns(List<Symbol> symbols) {
         return symbols.stream()
                 .map(symbol -> scan.table().columns().get(scan.columns().indexOf(symbol)))
                 .toList();

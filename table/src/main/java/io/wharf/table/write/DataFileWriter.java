@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import io.wharf.table.projection.state.DeltaCollector;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.FutureResults;
@@ -73,6 +74,7 @@ final class DataFileWriter implements AutoCloseable {
     private List<PartialRow> partialRows = new ArrayList<>();
     private long partialRowBytes;
     private @Nullable PartialFileBuilder partialFile;
+    private @Nullable DeltaCollector collector;
     private volatile boolean closed;
 
     DataFileWriter(UploadScope scope, TableDefinition table, RewriteUploads uploads) {
@@ -102,6 +104,11 @@ final class DataFileWriter implements AutoCloseable {
         this.table = table;
     }
 
+    /** Passes the later rows of complete files to {@code newCollector}, unless it is null. */
+    void setCollector(@Nullable DeltaCollector newCollector) {
+        collector = newCollector;
+    }
+
     /** Buffers {@code rows}, and ends the file if it is full. It blocks while the node's write buffer is full. */
     void appendRows(RowBatch rows) {
         if (rows.rowCount() == 0) {
@@ -111,6 +118,9 @@ final class DataFileWriter implements AutoCloseable {
         bufferedRowCount += rows.rowCount();
         long sizeBytes = rows.getSizeBytes();
         bufferedBytes += sizeBytes;
+        if (collector != null) {
+            collector.addNewRows(rows, sizeBytes);
+        }
         if (addFileBytes(sizeBytes, bufferedRowCount, bufferedBytes)) {
             endCompleteFile();
             var _ = files.getLast().thenAccept(fullFileListener);

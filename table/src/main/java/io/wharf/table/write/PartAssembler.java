@@ -230,8 +230,8 @@ public final class PartAssembler {
                 .toByteString());
     }
 
-    /** Returns the workspace with the changes of all parts, whose primary keys the caller has checked. It checks the unique indexes. */
-    public Workspace finishWrite() {
+    /** Returns the workspace with the changes of all parts, whose primary keys the caller has checked. It checks the unique indexes, and merges the runs. */
+    public Workspace finishWrite(MergeTaskRunner runner) {
         new UniqueChecks(scope.storage(), staged)
                 .checkNewRows(original.getCounters().nextStagedId(), Set.of());
         boolean hasPartialFiles =
@@ -239,10 +239,12 @@ public final class PartAssembler {
         Workspace target = hasPartialFiles
                 ? workspace.recordBaseVersion(original.getDefinition().id())
                 : workspace;
-        TableState table = ProjectionDeltas.addParts(
-                workspace.describeWrite(original.getDefinition().id()),
-                staged,
-                List.copyOf(deltasByPartIndex.values()));
+        TableState table = original.getProjections().isEmpty()
+                ? staged
+                : ProjectionDeltas.addStatement(
+                        workspace.describeWrite(original.getDefinition().id()),
+                        staged,
+                        ProjectionDeltas.mergeParts(scope, original, List.copyOf(deltasByPartIndex.values()), runner));
         return target.withDeletes(table).recordStepKeys(workspace, masked);
     }
 

@@ -1,5 +1,8 @@
 package io.wharf.table.write;
 
+import java.util.function.Supplier;
+import io.wharf.table.proto.RunMergeTask;
+import io.wharf.common.Cancellation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.data.TableDefinition;
@@ -28,6 +31,17 @@ public final class PartTargets {
                 Workspace.begin(DatabaseState.createEmpty(storage, target.getDatabasePrefix())
                         .withVersion(target.getVersion())
                         .withTable(table)));
+    }
+
+    /** Returns the action that runs the encoded {@link RunMergeTask} for the encoded target on a worker, and encodes its result. */
+    public static Supplier<ByteString> decodeMergeTask(TableStorage storage, ByteString targetBytes, ByteString bytes)
+            throws InvalidProtocolBufferException {
+        Target target = decodeTarget(storage, targetBytes);
+        RunMergeTask task = RunMergeTask.parseFrom(bytes);
+        MergeTasks tasks = new MergeTasks(target.workspace.getUploadScope(), target.table);
+        return () -> Cancellation.awaitCancellably(storage.getProjectionWorkers()
+                        .submitTask(Cancellation.propagateCancellation(() -> tasks.runTask(task))))
+                .toByteString();
     }
 
     /** Throws 23505 or 21000 if a new row of the encoded check has the key of another live row. */

@@ -1,5 +1,8 @@
 package io.wharf.table.write;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.wharf.table.projection.state.DeltaCollector;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.data.ColumnDefinition;
@@ -82,6 +85,9 @@ public final class TableWriter implements AutoCloseable {
     /** The indexes of ON CONFLICT. */
     private List<IndexLayout> arbiters;
 
+    /** Null if the table has no projections, or if the commit derives their delta from less. */
+    private @Nullable DeltaCollector collector;
+
     private boolean keysAreVacant;
     private boolean checksUniqueIndexes = true;
     private boolean keepsUniqueKeys;
@@ -98,6 +104,8 @@ public final class TableWriter implements AutoCloseable {
         deletes = new MaskEdits(original, workspace.getUploadScope());
         inlineFactor = workspace.getUploadScope().inlineFactor();
         fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition(), this::announceFile);
+        collector = original.getProjections().isEmpty() ? null : new DeltaCollector(workspace.getUploadScope(), original);
+        fileWriter.setCollector(collector);
         acceptedRows = original.withTree(SegmentTree.EMPTY);
         StoredIndex primaryIndex = original.getIndexes().findPrimaryIndex();
         arbiters = primaryIndex == null ? List.of() : List.of(primaryIndex.layout());
@@ -133,6 +141,13 @@ public final class TableWriter implements AutoCloseable {
         deletes.deleteSegment(segment);
         rowCountChange -= rowCount;
         return rowCount;
+    }
+
+    /** Offers {@code columns} of the rows that this statement has just deleted at the ascending {@code addresses}. Each row is offered at most once. */
+    public void offerDeletedRows(long[] addresses, List<ColumnDefinition> columns, RowBatch rows) {
+        if (collector != null) {
+            collector.addDeletedRows(addresses, columns, rows);
+        }
     }
 
     /** Returns whether this statement has deleted the live row of the snapshot at {@code address}. */
@@ -214,6 +229,13 @@ public final class TableWriter implements AutoCloseable {
      */
     public void extendInlineLimit() {
         inlineFactor = CATCH_UP_INLINE_FACTOR;
+        skipDeltaCollection();
+    }
+
+    /** Leaves the projection delta to the commit, which corrects an earlier one. Call it before any change. */
+    void skipDeltaCollection() {
+        collector = null;
+        fileWriter.setCollector(null);
     }
 
     /** Checks the keys (23505 or 21000), waits for the uploads, and returns the workspace with the statement's changes. */
@@ -250,7 +272,7 @@ public final class TableWriter implements AutoCloseable {
             table = table.appendPartialRows(RowIdSpace.STAGED, fileWriter.getBufferedPartialRows());
             checkUniqueIndexes(table);
             fileWriter.close();
-            return target.withDeletes(table).recordStepKeys(workspace, masked);
+            return target.withDeletes(addDelta(table)).recordStepKeys(workspace, masked);
         }
         // The deletes are uploaded, and prefetched by other nodes, while the workers write the last file.
         fileWriter.endFile();
@@ -263,11 +285,21 @@ public final class TableWriter implements AutoCloseable {
         }
         checkUniqueIndexes(table);
         fileWriter.close();
-        return deleting.withWrite(table).recordStepKeys(workspace, masked);
+        return deleting.withWrite(addDelta(table)).recordStepKeys(workspace, masked);
+    }
+
+    /** Returns {@code table}, which has all changes of the statement, with their projection delta if that is large. */
+    private TableState addDelta(TableState table) {
+        return Optional.ofNullable(collector)
+                .flatMap(rows -> rows.finishStatement(table))
+                .map(delta -> ProjectionDeltas.addStatement(
+                        workspace.describeWrite(original.getDefinition().id()), table, delta))
+                .orElse(table);
     }
 
     /** Returns the workspace with files of complete rows in place of its {@code chunk}. Call it instead of any other method. */
     Workspace finishWithUploadedChunk(TableSegment chunk) {
+        skipDeltaCollection();
         fileWriter.appendLiveRows(chunk, false);
         return workspace
                 .withMovedChunk(original.getDefinition().id(), chunk)
@@ -286,13 +318,8 @@ public final class TableWriter implements AutoCloseable {
                 .addAllFiles(fileWriter.finishFiles())
                 .setDeletedAddresses(
                         MaskEdits.findDeletedAddresses(masked, original).encodeSet());
-        if (!original.getProjections().isEmpty()) {
-            SegmentTree committed = masked.getTree();
-            for (TableSegment segment : masked.listSegments(RowIdSpace.STAGED)) {
-                committed = committed.removeSegment(segment);
-            }
-            part.setProjectionDelta(ProjectionDeltas.uploadPart(
-                    workspace.getUploadScope(), original.getTree(), stageFiles(masked.withTree(committed))));
+        if (collector != null) {
+            part.setProjectionDelta(collector.finishPart(stageFiles(masked)));
         }
         return part.build().toByteString();
     }
@@ -301,6 +328,9 @@ public final class TableWriter implements AutoCloseable {
     @Override
     public void close() {
         fileWriter.close();
+        if (collector != null) {
+            collector.close();
+        }
     }
 
     /** A part's workspace has no catalog, and announces nothing: its coordinator announces all files at once. */

@@ -133,10 +133,14 @@ public final class Workspace {
                         tableId -> view.findTableState(tableId) != earlier.view.findTableState(tableId)));
     }
 
-    /** Returns whether uncommitted partial rows may need files of {@link #getBase}, whose version must then stay pinned until the commit. */
+    /** Returns whether uncommitted partial rows or projection deltas may need files of {@link #getBase}, whose version must then stay pinned until the commit. */
     public boolean inheritsFromBase() {
-        return stagedTables.values().stream()
-                .anyMatch(staged -> staged.baseVersions().contains(base.getVersion()));
+        return stagedTables.entrySet().stream()
+                .anyMatch(staged -> staged.getValue().baseVersions().contains(base.getVersion())
+                        || (base.findTableState(staged.getKey()) instanceof TableState committed
+                                && view.getTableState(staged.getKey())
+                                        .getProjections()
+                                        .hasDeltaBasedOn(committed.getTree())));
     }
 
     /** Returns whether a restored file may be, or an uploaded partial file may inherit from, a file that a VACUUM FULL up to {@code state} has erased. */
@@ -316,6 +320,7 @@ public final class Workspace {
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
             writer.skipUniqueChecks();
+            writer.skipDeltaCollection();
             chunks.forEach(chunk -> writer.copyRows(chunk, sourceColumns, !omitsDeadValues));
             return writer.finish();
         }

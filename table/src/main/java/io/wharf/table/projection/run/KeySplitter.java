@@ -1,5 +1,12 @@
 package io.wharf.table.projection.run;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.function.BiFunction;
+import io.wharf.table.page.PageReader;
+import io.wharf.table.TaskThreads;
 import io.wharf.data.vector.RowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,56 +16,68 @@ import java.util.List;
 final class KeySplitter {
     private static final int MIN_SAMPLES_PER_RANGE = 4;
 
+    /** The reads of one run are serial. */
+    private static final int MAX_CONCURRENT_RUN_COUNT = 64;
+
     /** Row {@code row} of {@code rows} is a key. */
     private record Sample(RowBatch rows, int row) {}
 
-    private final PageLoader loader;
     private final RunLayout layout;
-    private final List<StoredRun> runs;
+    private final @Nullable PageReader reader;
+    private final List<? extends ProjectionRun> runs;
 
-    KeySplitter(PageLoader loader, List<StoredRun> runs) {
-        this.loader = loader;
+    /** {@code reader} is null if all runs are in memory. */
+    KeySplitter(RunLayout layout, @Nullable PageReader reader, List<? extends ProjectionRun> runs) {
+        this.layout = layout;
+        this.reader = reader;
         this.runs = runs;
-        layout = loader.getLayout();
     }
 
     /** Returns, for each of the first ranges, how many entries of each run are in it or before it. There is at least one range. */
     List<long[]> findSplits(long rangeEntryCount, int maxRangeCount) {
-        long[] entryCounts = runs.stream().mapToLong(StoredRun::getEntryCount).toArray();
+        long[] entryCounts = runs.stream().mapToLong(ProjectionRun::getEntryCount).toArray();
         long totalCount = Arrays.stream(entryCounts).sum();
         long rangeCount = Math.max(1, (totalCount + rangeEntryCount / 2) / rangeEntryCount);
+        if (rangeCount == 1) {
+            return List.of(entryCounts);
+        }
         // The last sample of a run before a split may be a stride away from it.
         int samplesPerRange = Math.max(MIN_SAMPLES_PER_RANGE, runs.size());
         long stride = Math.max(1, totalCount / rangeCount / samplesPerRange);
-        List<Sample> samples = new ArrayList<>();
-        for (StoredRun run : rangeCount == 1 ? List.<StoredRun>of() : runs) {
-            long sampleCount = Math.min((run.getEntryCount() - 1) / stride, (long) samplesPerRange * maxRangeCount);
-            for (long index = 1; index <= sampleCount; index++) {
-                samples.add(sampleKey(run, index * stride, stride / 2));
-            }
-        }
-        samples.sort((left, right) -> layout.compareKeys(left.rows, left.row, right.rows, right.row));
-        List<long[]> splits = new ArrayList<>();
-        for (int range = 1; range <= maxRangeCount; range++) {
-            long sampleIndex = (long) range * samplesPerRange - 1;
-            if (range == rangeCount || sampleIndex >= samples.size()) {
-                splits.add(entryCounts);
-                break;
-            }
-            Sample key = samples.get((int) sampleIndex);
-            splits.add(
-                    runs.stream().mapToLong(run -> countEntriesUpTo(run, key)).toArray());
-        }
-        return splits;
+        List<Sample> samples = mapRuns((loader, run) -> LongStream.rangeClosed(
+                                1, Math.min((run.getEntryCount() - 1) / stride, (long) samplesPerRange * maxRangeCount))
+                        .mapToObj(index -> sampleKey(loader, run, index * stride, stride / 2))
+                        .toList())
+                .stream()
+                .flatMap(List::stream)
+                .sorted((left, right) -> layout.compareKeys(left.rows, left.row, right.rows, right.row))
+                .toList();
+        List<Sample> keys = LongStream.rangeClosed(
+                        1, Math.min(Math.min(maxRangeCount, rangeCount - 1), samples.size() / samplesPerRange))
+                .mapToObj(range -> samples.get((int) range * samplesPerRange - 1))
+                .toList();
+        List<long[]> countsByRun = mapRuns((loader, run) ->
+                keys.stream().mapToLong(key -> countEntriesUpTo(loader, run, key)).toArray());
+        Stream<long[]> splits = IntStream.range(0, keys.size())
+                .mapToObj(index -> countsByRun.stream().mapToLong(counts -> counts[index]).toArray());
+        return Stream.concat(splits, Stream.of(entryCounts)).limit(maxRangeCount).toList();
+    }
+
+    private <T> List<T> mapRuns(BiFunction<PageLoader, ProjectionRun, T> function) {
+        return TaskThreads.mapInParallel(
+                "projection-splitter",
+                reader == null ? 1 : MAX_CONCURRENT_RUN_COUNT,
+                runs,
+                run -> function.apply(new PageLoader(layout, reader, reader == null ? null : NodeCache.SHARED), run));
     }
 
     /** Returns the key of an entry that is at most {@code tolerance} entries before the one at {@code index}. */
-    private Sample sampleKey(StoredRun run, long index, long tolerance) {
+    private Sample sampleKey(PageLoader loader, ProjectionRun run, long index, long tolerance) {
         long remainingCount = index;
         for (Part part : run.getParts()) {
             int entryCount = part.getEndOrdinal() - part.getFirstOrdinal();
             if (remainingCount < entryCount) {
-                return sampleKey(part, part.getFirstOrdinal() + (int) remainingCount, tolerance);
+                return sampleKey(loader, part, part.getFirstOrdinal() + (int) remainingCount, tolerance);
             }
             remainingCount -= entryCount;
         }
@@ -66,7 +85,7 @@ final class KeySplitter {
                 "index %d exceeds the run's %d entries".formatted(index, run.getEntryCount()));
     }
 
-    private Sample sampleKey(Part part, int ordinal, long tolerance) {
+    private Sample sampleKey(PageLoader loader, Part part, int ordinal, long tolerance) {
         Node.Reference reference = part.getRoot();
         while (!reference.isLeaf()) {
             Node node = loader.loadChild(part, reference).getNode(reference);
@@ -76,33 +95,33 @@ final class KeySplitter {
             }
             reference = node.getChild(child);
         }
-        return new Sample(loadLeafKeys(part, reference), ordinal - reference.firstOrdinal());
+        return new Sample(loadLeafKeys(loader, part, reference), ordinal - reference.firstOrdinal());
     }
 
-    private long countEntriesUpTo(StoredRun run, Sample key) {
+    private long countEntriesUpTo(PageLoader loader, ProjectionRun run, Sample key) {
         long entryCount = 0;
         for (Part part : run.getParts()) {
             int boundCount = countKeysUpTo(part.getKeyBounds(layout), key);
             if (boundCount == 0) {
                 break;
             }
-            int endOrdinal = boundCount == 2 ? part.getEndOrdinal() : findOrdinalAfter(part, key);
+            int endOrdinal = boundCount == 2 ? part.getEndOrdinal() : findOrdinalAfter(loader, part, key);
             entryCount += Math.max(0, endOrdinal - part.getFirstOrdinal());
         }
         return entryCount;
     }
 
     /** The part's first key is not after {@code key}. */
-    private int findOrdinalAfter(Part part, Sample key) {
+    private int findOrdinalAfter(PageLoader loader, Part part, Sample key) {
         Node.Reference reference = part.getRoot();
         while (!reference.isLeaf()) {
             Node node = loader.loadChild(part, reference).getNode(reference);
             reference = node.getChild(Math.min(countKeysUpTo(node.keys, key), node.getChildCount()) - 1);
         }
-        return reference.firstOrdinal() + countKeysUpTo(loadLeafKeys(part, reference), key);
+        return reference.firstOrdinal() + countKeysUpTo(loadLeafKeys(loader, part, reference), key);
     }
 
-    private RowBatch loadLeafKeys(Part part, Node.Reference leaf) {
+    private RowBatch loadLeafKeys(PageLoader loader, Part part, Node.Reference leaf) {
         return loader.loadChild(part, leaf).getLeaf().getLeadingColumns(layout.getPrefixCount() + 1);
     }
 

@@ -45,6 +45,11 @@ public final class MemoryRun extends ProjectionRun {
         return new MemoryRun(getParts(), Math.max(time, getTimeFloor()));
     }
 
+    /** Returns the entries from index {@code start} to before {@code end} of this run, which is no slice itself. */
+    MemoryRun sliceEntries(int start, int end) {
+        return new MemoryRun(List.of(getParts().getFirst().sliceEntries(start, end)), getTimeFloor());
+    }
+
     /** Returns the size on the heap, of which decoded nodes take up to a fifth. */
     public long getSizeBytes() {
         return OVERHEAD_BYTES

@@ -30,6 +30,11 @@ final class Part {
         heapNodes = heapContent == null ? null : new ConcurrentHashMap<>();
     }
 
+    /** Returns the entries with the ordinals from {@code start} to before {@code end}. */
+    Part sliceEntries(int start, int end) {
+        return new Part(descriptor.toBuilder().setFirstOrdinal(start).build(), end, heapContent);
+    }
+
     ProjectionPart getDescriptor() {
         return descriptor;
     }

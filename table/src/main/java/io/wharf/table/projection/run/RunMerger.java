@@ -1,5 +1,9 @@
 package io.wharf.table.projection.run;
 
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import io.wharf.table.TaskThreads;
+import io.wharf.common.memory.MemoryPool;
 import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.table.TableStorage;
@@ -20,6 +24,12 @@ import java.util.function.Consumer;
 /** Merges stored runs in steps. A step is a few tasks for adjacent key ranges, which may run on different threads and nodes. */
 public final class RunMerger {
     static final int MAX_FAN_IN = 256;
+
+    /** A second pass would delay a writer. Each input takes about 200 KB in each task. */
+    private static final int MAX_WRITER_FAN_IN = Math.clamp(MemoryPool.HEAP.getHeapBytes() >> 24, MAX_FAN_IN, 1024);
+
+    /** The smallest task of a writer has this part of a data file's rows. */
+    private static final int WRITER_TASKS_PER_FILE = 4;
 
     /** A merge has about this many tasks, within the limits on their size. Each task ends a part. */
     private static final int TASKS_PER_MERGE = 16;
@@ -60,20 +70,15 @@ public final class RunMerger {
                 mergeEntryCount / TASKS_PER_MERGE,
                 MIN_TASK_FILE_COUNT * fileRowCount,
                 MAX_TASK_FILE_COUNT * fileRowCount);
-        PageLoader loader = new PageLoader(new RunLayout(shape), storage.getPageReader(), NodeCache.SHARED);
-        List<ProjectionMergeTask> tasks = new ArrayList<>();
-        long[] starts = new long[inputs.size()];
-        for (long[] ends : new KeySplitter(loader, inputs).findSplits(taskEntryCount, maxTaskCount)) {
-            tasks.add(createTask(inputs, starts, ends));
-            starts = ends;
-        }
+        List<long[]> splits =
+                new KeySplitter(new RunLayout(shape), storage.getPageReader(), inputs).findSplits(taskEntryCount, maxTaskCount);
         ProjectionMergeStep.Builder step = ProjectionMergeStep.newBuilder().setOutputId(merge.outputId());
         for (int index = 0; index < inputs.size(); index++) {
             StoredRun input = inputs.get(index);
             ProjectionMergeStep.Input.Builder stepInput = step.addInputsBuilder()
                     .setId(input.getRecord().getId())
                     .setEntryCount(input.getEntryCount())
-                    .setMovedEntryCount(starts[index]);
+                    .setMovedEntryCount(splits.getLast()[index]);
             if (input.getRecord().hasTimeFloor()) {
                 stepInput.setTimeFloor(input.getTimeFloor());
             }
@@ -82,7 +87,7 @@ public final class RunMerger {
                 .filter(run -> run.getId() == merge.outputId())
                 .flatMap(run -> run.getPartsList().stream())
                 .toList();
-        return new Plan(step.build(), tasks, earlierParts);
+        return new Plan(step.build(), createTasks(inputs, splits), earlierParts);
     }
 
     /** Returns the step to commit. {@code taskResults} are in the order of the plan's tasks. It may upload one small object. */
@@ -115,61 +120,75 @@ public final class RunMerger {
                 .toList());
     }
 
-    /** Returns one run with the entries of {@code runs}, or empty if all cancel. Several threads call {@code uploadListener}. */
+    /**
+     * Returns one new run with the entries of {@code runs}, or empty if all cancel.
+     *
+     * @param slotCount how many tasks {@code taskRunner} runs at a time
+     * @param taskRunner returns the results of {@link #runTask}, in the order of its tasks
+     */
     public static Optional<ProjectionRunRecord> mergeRuns(
             UploadScope scope,
             ProjectionShape shape,
             List<ProjectionRunRecord> runs,
-            int threadCount,
-            Consumer<String> uploadListener) {
+            int slotCount,
+            Function<List<ProjectionMergeTask>, List<List<ProjectionPart>>> taskRunner) {
         return mergeRuns(
-                new PartUploader(scope, new RunLayout(shape), RunOptions.DEFAULT, uploadListener), runs, threadCount);
+                new PartUploader(scope, new RunLayout(shape), RunOptions.DEFAULT, _ -> {}), runs, slotCount, taskRunner);
     }
 
     static Optional<ProjectionRunRecord> mergeRuns(
             PartUploader uploader, List<ProjectionRunRecord> runs, int threadCount) {
-        if (runs.size() <= 1) {
-            return runs.stream().findFirst();
-        }
-        List<ProjectionRunRecord> outputs = new ArrayList<>();
-        if (runs.size() > MAX_FAN_IN) {
-            Lists.partition(runs, MAX_FAN_IN)
-                    .forEach(inputs -> mergeRuns(uploader, inputs, threadCount).ifPresent(outputs::add));
-            return mergeRuns(uploader, outputs, threadCount);
-        }
-        Plan plan = planStep(
-                uploader.scope().storage(),
-                uploader.layout().getShape(),
+        return mergeRuns(
+                uploader,
                 runs,
-                RunMergePolicy.Merge.create(
-                        runs.stream().map(ProjectionRunRecord::getId).toList()),
-                Integer.MAX_VALUE);
-        return RunRecords.createRun(
-                SpanWriter.addSpans(uploader, List.of(), runTasks(uploader, plan.tasks, threadCount)));
+                threadCount,
+                tasks -> TaskThreads.mapInParallel(
+                        "projection-merge", threadCount, tasks, task -> runTask(uploader, task)));
     }
 
-    /** Tasks take seconds, so they have threads of their own, and do not delay the node's workers. */
-    private static List<ProjectionPart> runTasks(
-            PartUploader uploader, List<ProjectionMergeTask> tasks, int threadCount) {
-        if (tasks.size() == 1) {
-            return runTask(uploader, tasks.getFirst());
+    private static Optional<ProjectionRunRecord> mergeRuns(
+            PartUploader uploader,
+            List<ProjectionRunRecord> runs,
+            int slotCount,
+            Function<List<ProjectionMergeTask>, List<List<ProjectionPart>>> taskRunner) {
+        if (runs.isEmpty()) {
+            return Optional.empty();
         }
-        try (ExecutorService threads = Executors.newFixedThreadPool(
-                threadCount,
-                Thread.ofPlatform().name("projection-merge-", 0).daemon().factory())) {
-            List<CompletableFuture<List<ProjectionPart>>> results = tasks.stream()
-                    .map(task -> CompletableFuture.supplyAsync(
-                            Cancellation.propagateCancellation(() -> runTask(uploader, task)), threads))
-                    .toList();
-            try {
-                return results.stream()
-                        .flatMap(result -> Cancellation.awaitCancellably(result).stream())
-                        .toList();
-            } finally {
-                // After a failure, the tasks that have not started are skipped.
-                results.forEach(result -> result.cancel(false));
-            }
+        if (runs.size() > MAX_WRITER_FAN_IN) {
+            // The first pass merges no more runs than the last one requires.
+            int inputCount = Math.min(MAX_WRITER_FAN_IN, runs.size() - MAX_WRITER_FAN_IN + 1);
+            List<ProjectionRunRecord> remaining = new ArrayList<>(runs.subList(inputCount, runs.size()));
+            mergeRuns(uploader, runs.subList(0, inputCount), slotCount, taskRunner)
+                    .ifPresent(remaining::add);
+            return mergeRuns(uploader, remaining, slotCount, taskRunner);
         }
+        TableStorage storage = uploader.scope().storage();
+        List<StoredRun> inputs = runs.stream().map(StoredRun::new).toList();
+        List<long[]> splits = new KeySplitter(uploader.layout(), storage.getPageReader(), inputs)
+                .findSplits(computeTaskEntryCount(storage, inputs, slotCount), Integer.MAX_VALUE);
+        return RunRecords.createRun(SpanWriter.addSpans(
+                uploader,
+                List.of(),
+                taskRunner.apply(createTasks(inputs, splits)).stream()
+                        .flatMap(List::stream)
+                        .toList()));
+    }
+
+    /** Returns the size of the tasks of a merge that a writer waits for. They fill {@code slotCount} slots a whole number of times. */
+    static long computeTaskEntryCount(TableStorage storage, List<? extends ProjectionRun> runs, int slotCount) {
+        long slotEntryCount =
+                Math.ceilDiv(runs.stream().mapToLong(ProjectionRun::getEntryCount).sum() + 1, slotCount);
+        int fileRowCount = storage.getOptions().fileRowCount();
+        return Math.max(
+                Math.ceilDiv(fileRowCount, WRITER_TASKS_PER_FILE),
+                Math.ceilDiv(slotEntryCount, Math.ceilDiv(slotEntryCount, MAX_TASK_FILE_COUNT * fileRowCount)));
+    }
+
+    private static List<ProjectionMergeTask> createTasks(List<StoredRun> inputs, List<long[]> splits) {
+        return IntStream.range(0, splits.size())
+                .mapToObj(index -> createTask(
+                        inputs, index == 0 ? new long[inputs.size()] : splits.get(index - 1), splits.get(index)))
+                .toList();
     }
 
     private static ProjectionMergeTask createTask(List<StoredRun> inputs, long[] starts, long[] ends) {

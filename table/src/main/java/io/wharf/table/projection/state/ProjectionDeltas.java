@@ -1,5 +1,10 @@
 package io.wharf.table.projection.state;
 
+import io.wharf.table.write.MergeTasks;
+import io.wharf.table.write.MergeTaskRunner;
+import java.util.IdentityHashMap;
+import java.util.Collections;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.memory.MemoryPool;
@@ -42,6 +47,7 @@ public final class ProjectionDeltas {
     private static final long MAX_CORRECTED_POSITION_COUNT = MemoryPool.HEAP.getHeapBytes() / 100;
 
     private final Map<Long, DerivedDelta> deltasByTableId = new HashMap<>(0);
+    private final Set<DerivedDelta> seenStagedDeltas = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
     /** Returns {@code write}, which encodes {@code staged}, with its delta. It may read files and upload runs. */
     public TableWrite addDelta(TableWrite write, StagedWrite staged) {
@@ -49,15 +55,19 @@ public final class ProjectionDeltas {
             return write;
         }
         staged.scope().storage().getClusterFormat().requireFeature(FormatFeature.PROJECTIONS);
+        DerivedDelta stagedDelta = staged.view().getProjections().getStagedDelta();
+        // A statement that has run again brings a delta that is closer than the last one.
+        boolean isNewlyStaged = stagedDelta != null && seenStagedDeltas.add(stagedDelta);
         DerivedDelta delta = deriveDelta(
-                staged,
-                deltasByTableId.getOrDefault(
-                        write.getTableId(), staged.view().getProjections().getStagedDelta()));
+                staged, isNewlyStaged ? stagedDelta : deltasByTableId.getOrDefault(write.getTableId(), stagedDelta));
         if (delta == null) {
             return write.toBuilder()
                     .setProjectionDelta(ProjectionDelta.newBuilder().setDiscardsContent(true))
                     .build();
         }
+        MergeTasks runner = new MergeTasks(staged.scope(), staged.view().getDefinition());
+        delta = delta.withContent(
+                delta.createUploader(staged.scope()).mergeUploads(delta.stored(), runner), delta.inline());
         deltasByTableId.put(write.getTableId(), delta);
         InlineRows inline = delta.inline();
         if (write.hasPartialRows()) {
@@ -70,26 +80,25 @@ public final class ProjectionDeltas {
         return write.toBuilder().setProjectionDelta(encoded).build();
     }
 
-    /** Uploads the delta of one part of a distributed write. {@code view} has its new files and its deletes of committed rows. */
-    public static ProjectionDelta uploadPart(UploadScope scope, SegmentTree committed, TableState view) {
-        RunUploader uploader = DerivedDelta.createEmpty(view).createUploader(scope);
-        return uploader.mergeUploads(
-                uploader.uploadRows(TreeDifferences.listStagedRows(committed, view.getTree()), InlineRows.EMPTY));
+    /** Returns the sum of the results of {@link DeltaCollector#finishPart}, with at most one run for each projection of {@code table}. */
+    public static ProjectionDelta mergeParts(
+            UploadScope scope, TableState table, List<ProjectionDelta> parts, MergeTaskRunner runner) {
+        return DerivedDelta.createEmpty(table).createUploader(scope).mergeSpills(parts, runner);
     }
 
     /**
-     * Returns {@code after} with the deltas of the {@code parts} that have turned {@code before} into it, so that its commit does not
-     * read their rows again.
+     * Returns {@code after} with the delta of the statement that has turned {@code before} into it, so that its commit does not read
+     * the rows again. {@code statement} has the new files and the deleted committed rows.
      */
-    public static TableState addParts(StagedWrite before, TableState after, List<ProjectionDelta> parts) {
+    public static TableState addStatement(StagedWrite before, TableState after, ProjectionDelta statement) {
         TableProjections projections = before.view().getProjections();
         DerivedDelta earlier =
                 projections.isEmpty() ? null : new ProjectionDeltas().deriveDelta(before, projections.getStagedDelta());
         if (earlier == null) {
             return after;
         }
-        // A part omits the uncommitted rows that it deletes, so the earlier ones keep their masks here.
-        SegmentTree view = after.getTree();
+        // The statement omits the uncommitted rows that it deletes, so the earlier ones keep their masks here.
+        SegmentTree view = new StagedWrite(before.scope(), before.committed(), after, false).removeInlineRows();
         for (TableSegment segment : view.listSegments(
                 RowIdSpace.STAGED.firstId, before.view().getCounters().nextStagedId())) {
             view = view.removeSegment(segment);
@@ -97,9 +106,7 @@ public final class ProjectionDeltas {
         for (TableSegment segment : earlier.view().listSegments(RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId)) {
             view = view.putSegment(segment);
         }
-        RunUploader uploader = earlier.createUploader(before.scope());
-        ProjectionDelta sum = uploader.mergeUploads(uploader.sumUploads(
-                Stream.concat(Stream.of(earlier.stored()), parts.stream()).toList()));
+        ProjectionDelta sum = earlier.createUploader(before.scope()).sumUploads(List.of(earlier.stored(), statement));
         return after.withProjections(projections.withStagedDelta(
                 earlier.withContent(sum, earlier.inline()).withTrees(before.committed(), view)));
     }
@@ -180,7 +187,7 @@ public final class ProjectionDeltas {
         if (!isLargeCorrection
                 && sizeBytes <= MAX_INLINE_BYTES
                 && delta.inline().countRows() + ChangedRows.countRows(changes)
-                        <= (long) INLINE_ROW_FACTOR * inlineRowLimit) {
+                        <= getMaxInlineRowCount(storage)) {
             List<RowBatch> cached = new ArrayList<>();
             List<ChangedRows> unread = storage.getRemovedRows().takeRows(staged.view(), changes, cached);
             return delta.withContent(
@@ -192,7 +199,11 @@ public final class ProjectionDeltas {
         RunUploader uploader = delta.createUploader(staged.scope());
         ProjectionDelta uploaded = uploader.uploadRows(changes, delta.inline());
         return delta.withContent(
-                uploader.mergeUploads(uploader.sumUploads(List.of(delta.stored(), uploaded))), InlineRows.EMPTY);
+                uploader.sumUploads(List.of(delta.stored(), uploaded)), InlineRows.EMPTY);
+    }
+
+    static long getMaxInlineRowCount(TableStorage storage) {
+        return (long) INLINE_ROW_FACTOR * storage.getOptions().inlineRowLimit();
     }
 
     /** Returns the rows of {@link TableWrite#getPartialRows}. The other rows of the uncommitted chunk are inline. */

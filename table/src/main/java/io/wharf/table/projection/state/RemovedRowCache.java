@@ -1,5 +1,7 @@
 package io.wharf.table.projection.state;
 
+import com.google.common.annotations.VisibleForTesting;
+import java.util.concurrent.atomic.LongAdder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.common.memory.MemoryPool;
@@ -38,6 +40,8 @@ public final class RemovedRowCache {
             .expireAfterWrite(EXPIRY)
             .executor(Runnable::run)
             .build();
+
+    private final LongAdder uploadReadCount = new LongAdder();
 
     /**
      * Adds the rows at {@code addresses} of the committed {@code table}, which has projections. An address may be absent or repeated.
@@ -80,6 +84,16 @@ public final class RemovedRowCache {
         for (int index = 0; index < fileAddresses.length; index++) {
             rows.put(new Key(lineage, table.getRowId(fileAddresses[index])), new Row(batch, index, rowBytes));
         }
+    }
+
+    /** Returns how many rows the uploaded deltas and builds of this node have read from segments, instead of taking them from a writer. */
+    @VisibleForTesting
+    public long getUploadReadCount() {
+        return uploadReadCount.sum();
+    }
+
+    void countUploadReads(long rowCount) {
+        uploadReadCount.add(rowCount);
     }
 
     /** Moves the cached rows among {@code changes} of {@code table} to {@code output}, and returns the other changes. */

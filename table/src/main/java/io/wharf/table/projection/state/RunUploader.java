@@ -1,5 +1,11 @@
 package io.wharf.table.projection.state;
 
+import java.util.function.BiFunction;
+import io.wharf.table.write.MergeTaskRunner;
+import io.wharf.table.proto.RunMergeResult;
+import io.wharf.table.proto.RunMergeTask;
+import io.wharf.table.TaskThreads;
+import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
 import io.wharf.data.ColumnDefinition;
@@ -27,22 +33,16 @@ record RunUploader(UploadScope scope, List<ProjectionLayout> layouts, List<Colum
     /** Each run of a commit costs every query a read until maintenance has merged it. */
     private static final int MAX_COMMIT_RUN_COUNT = 3;
 
-    /** A writer sorts the rows of about this many files in memory. */
-    private static final long MAX_TASK_FILE_COUNT = 4;
+    /** The tasks of one merge fill the cores while those of another wait for storage, or for the last task. */
+    private static final int MAX_CONCURRENT_LAYOUT_COUNT = 2;
 
-    /** The rows from which one thread writes one run for each layout. */
-    private record Task(List<ChangedRows> changes, InlineRows inline) {}
-
-    /** Returns the uploads of a delta that has {@code changes} and {@code inline}. */
+    /** Returns the uploads of a delta that has {@code changes} and {@code inline}: at most one run for each layout. */
     ProjectionDelta uploadRows(List<ChangedRows> changes, InlineRows inline) {
-        Cancellation cancellation = Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new);
-        return sumUploads(scope.storage()
-                .getProjectionWorkers()
-                .mapInParallel(
-                        divideRows(changes, inline),
-                        task -> CancellationPoints.runCancellable(
-                                cancellation::throwIfCancelled,
-                                () -> cancellation.runWithCancellableWaits(() -> runTask(task)))));
+        try (DeltaWriter writer = new DeltaWriter(this)) {
+            writer.submitRows(inline);
+            writer.submitChanges(changes);
+            return writer.finishRuns();
+        }
     }
 
     /** Returns the delta with the uploaded and the shared runs of all {@code deltas}. */
@@ -60,20 +60,38 @@ record RunUploader(UploadScope scope, List<ProjectionLayout> layouts, List<Colum
         return sum.build();
     }
 
+    /** Returns the sum of {@code deltas}, which are results of {@link DeltaWriter#finishSpills}, with at most one run for each layout. */
+    ProjectionDelta mergeSpills(List<ProjectionDelta> deltas, MergeTaskRunner runner) {
+        return mapUploads(sumUploads(deltas), (layout, runs) -> mergeRuns(layout, runs, runner));
+    }
+
     /** Returns an equal delta with few uploaded runs. {@code delta} is a result of this class. */
-    ProjectionDelta mergeUploads(ProjectionDelta delta) {
-        ProjectionDelta.Builder merged = delta.toBuilder();
-        for (int index = 0; index < layouts.size(); index++) {
-            List<ProjectionRunRecord> runs = delta.getUploads(index).getRunsList();
-            if (runs.size() > MAX_COMMIT_RUN_COUNT) {
-                merged.getUploadsBuilder(index).clearRuns().addAllRuns(mergeRuns(layouts.get(index), runs));
-            }
+    ProjectionDelta mergeUploads(ProjectionDelta delta, MergeTaskRunner runner) {
+        if (delta.getUploadsList().stream().allMatch(uploads -> uploads.getRunsCount() <= MAX_COMMIT_RUN_COUNT)) {
+            return delta;
         }
-        return merged.build();
+        return mapUploads(
+                delta,
+                (layout, runs) -> runs.size() > MAX_COMMIT_RUN_COUNT ? mergeSmallRuns(layout, runs, runner) : runs);
+    }
+
+    private ProjectionDelta mapUploads(
+            ProjectionDelta delta,
+            BiFunction<ProjectionLayout, List<ProjectionRunRecord>, List<ProjectionRunRecord>> mapper) {
+        List<ProjectionRuns> uploads = TaskThreads.mapInParallel(
+                "projection-uploads",
+                MAX_CONCURRENT_LAYOUT_COUNT,
+                layouts,
+                layout -> ProjectionRuns.newBuilder()
+                        .setLayoutId(layout.getId())
+                        .addAllRuns(mapper.apply(layout, ProjectionWrites.findRuns(delta.getUploadsList(), layout)))
+                        .build());
+        return delta.toBuilder().clearUploads().addAllUploads(uploads).build();
     }
 
     /** The corrections of a catch-up do not make it rewrite the run of the statement. */
-    private List<ProjectionRunRecord> mergeRuns(ProjectionLayout layout, List<ProjectionRunRecord> runs) {
+    private List<ProjectionRunRecord> mergeSmallRuns(
+            ProjectionLayout layout, List<ProjectionRunRecord> runs, MergeTaskRunner runner) {
         List<ProjectionRunRecord> inputs = new ArrayList<>(runs);
         inputs.sort(Comparator.comparingLong(RunRecords::countEntries));
         List<ProjectionRunRecord> outputs = new ArrayList<>();
@@ -81,64 +99,24 @@ record RunUploader(UploadScope scope, List<ProjectionLayout> layouts, List<Colum
                 > inputs.stream().mapToLong(RunRecords::countEntries).sum()) {
             outputs.add(inputs.removeLast());
         }
-        RunMerger.mergeRuns(scope, layout.getShape(), inputs, getThreadCount(), _ -> {})
-                .ifPresent(outputs::add);
+        outputs.addAll(mergeRuns(layout, inputs, runner));
         return outputs;
     }
 
-    /** A large write has a task for each thread, and a very large one has more. */
-    private List<Task> divideRows(List<ChangedRows> changes, InlineRows inline) {
-        int fileRowCount = scope.storage().getOptions().fileRowCount();
-        long taskRowCount = Math.clamp(
-                ChangedRows.countRows(changes) / getThreadCount(),
-                fileRowCount / 8,
-                MAX_TASK_FILE_COUNT * fileRowCount);
-        List<Task> tasks = new ArrayList<>(List.of(new Task(new ArrayList<>(), inline)));
-        long rowCount = 0;
-        for (ChangedRows rows : changes) {
-            if (rowCount >= taskRowCount) {
-                tasks.add(new Task(new ArrayList<>(), InlineRows.EMPTY));
-                rowCount = 0;
-            }
-            tasks.getLast().changes.add(rows);
-            rowCount += rows.rowCount();
-        }
-        return tasks;
-    }
-
-    private ProjectionDelta runTask(Task task) {
-        List<RunWriter> writers = new ArrayList<>();
-        try {
-            layouts.forEach(layout -> writers.add(new RunWriter(scope, layout.getShape(), _ -> {})));
-            ProjectionDelta.Builder delta = ProjectionDelta.newBuilder();
-            task.inline.added().forEach(rows -> addRows(rows, true, writers, delta));
-            task.inline.removed().forEach(rows -> addRows(rows, false, writers, delta));
-            ChangedRows.forEachBatch(task.changes, columns, (rows, isAdded) -> addRows(rows, isAdded, writers, delta));
-            for (int index = 0; index < layouts.size(); index++) {
-                Optional<ProjectionRunRecord> run = writers.get(index).finishRun();
-                delta.addUploadsBuilder()
-                        .setLayoutId(layouts.get(index).getId())
-                        .addAllRuns(run.stream().toList());
-            }
-            return delta.build();
-        } finally {
-            writers.forEach(RunWriter::close);
-        }
-    }
-
-    private void addRows(RowBatch rows, boolean isAdded, List<RunWriter> writers, ProjectionDelta.Builder delta) {
-        CancellationPoints.checkCancelled();
-        for (int index = 0; index < layouts.size(); index++) {
-            writers.get(index).addRows(InlineRows.computeEntries(layouts.get(index), columns, rows, isAdded));
-        }
-        if (isAdded) {
-            delta.setUploadedAddedRowCount(delta.getUploadedAddedRowCount() + rows.rowCount());
-        } else {
-            delta.setUploadedRemovedRowCount(delta.getUploadedRemovedRowCount() + rows.rowCount());
-        }
-    }
-
-    private int getThreadCount() {
-        return scope.storage().getOptions().workerThreadCount();
+    private List<ProjectionRunRecord> mergeRuns(
+            ProjectionLayout layout, List<ProjectionRunRecord> runs, MergeTaskRunner runner) {
+        return RunMerger.mergeRuns(
+                        scope,
+                        layout.getShape(),
+                        runs,
+                        runner.getSlotCount(),
+                        tasks -> Lists.transform(
+                                runner.runTasks(Lists.transform(tasks, task -> RunMergeTask.newBuilder()
+                                        .setLayoutId(layout.getId())
+                                        .setProjection(task)
+                                        .build())),
+                                RunMergeResult::getProjectionPartsList))
+                .stream()
+                .toList();
     }
 }

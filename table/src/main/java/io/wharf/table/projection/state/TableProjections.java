@@ -128,6 +128,12 @@ public final class TableProjections {
         return new TableProjections(projections, anchor, delta);
     }
 
+    /** Returns whether the commit may read rows of {@code committed} in order to correct the staged delta. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean hasDeltaBasedOn(SegmentTree committed) {
+        return stagedDelta != null && stagedDelta.base() == committed;
+    }
+
     SegmentTree getAnchor() {
         return anchor;
     }

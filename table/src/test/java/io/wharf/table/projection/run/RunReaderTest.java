@@ -109,7 +109,7 @@ class RunReaderTest {
         List<ProjectionRunRecord> runs = IntStream.range(0, 2)
                 .mapToObj(runIndex ->
                         writeRun(IntStream.range(0, 60_000).filter(row -> (row % 5 < 2 ? 0 : 1) == runIndex), 1))
-                .map(run -> RunMerger.mergeRuns(scope, SHAPE, List.of(run, writeRun(IntStream.of(0), 1)), 2, _ -> {})
+                .map(run -> mergeRuns(List.of(run, writeRun(IntStream.of(0), 1)))
                         .orElseThrow())
                 .toList();
         assertThat(runs.getFirst().getParts(3).getSpansList()).isNotEmpty();
@@ -188,7 +188,7 @@ class RunReaderTest {
                             .map(row -> SECOND * (order == TimeOrder.DESCENDING ? 59_999 - row : row))
                             .toArray());
         }
-        assertThat(RunMerger.mergeRuns(scope, SHAPE, runs, 2, _ -> {}).map(RunRecords::countEntries))
+        assertThat(mergeRuns(runs).map(RunRecords::countEntries))
                 .hasValue(60_000L);
     }
 
@@ -336,5 +336,9 @@ class RunReaderTest {
                 .flatMap(run -> RunRecords.listObjects(run).stream())
                 .mapToLong(ObjectReference::getSizeBytes)
                 .sum();
+    }
+
+    private Optional<ProjectionRunRecord> mergeRuns(List<ProjectionRunRecord> runs) {
+        return RunMerger.mergeRuns(new PartUploader(scope, new RunLayout(SHAPE), RunOptions.DEFAULT, _ -> {}), runs, 2);
     }
 }
