@@ -1,12 +1,7 @@
 package io.wharf.executor.distributed;
 
-import io.wharf.table.write.MergeTaskRunner;
-import io.wharf.table.proto.RunMergeResult;
-import io.wharf.table.proto.RunMergeTask;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.Cancellation;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
@@ -26,13 +21,18 @@ import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.sql.plan.SymbolAllocator;
 import io.wharf.table.Segment;
+import io.wharf.table.proto.RunMergeResult;
+import io.wharf.table.proto.RunMergeTask;
+import io.wharf.table.write.MergeTaskRunner;
 import io.wharf.table.write.PartAssembler;
 import io.wharf.table.write.Workspace;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -181,11 +181,13 @@ final class WriteCoordinator implements RangeJoin.Sorter {
             ByteString target = assembler.encodeTarget(write.table(), List.of());
             List<TaskScheduler.Task<WriteResponse>> tasks = new ArrayList<>();
             for (RunMergeTask task : mergeTasks) {
-                tasks.add(createRequestTask(nodeIds.get(tasks.size() % nodeIds.size()), () -> createRequest(write)
-                        .setQuery(queryTemplate)
-                        .setTarget(target)
-                        .setMergeTask(task.toByteString())
-                        .build()));
+                tasks.add(createRequestTask(
+                        nodeIds.get(tasks.size() % nodeIds.size()),
+                        () -> createRequest(write)
+                                .setQuery(queryTemplate)
+                                .setTarget(target)
+                                .setMergeTask(task.toByteString())
+                                .build()));
             }
             Map<Integer, RunMergeResult> results = new TreeMap<>();
             runStage(

@@ -70,7 +70,10 @@ public final class WriteWorker {
     }
 
     private WriteResponse writePart(
-            WriteRequest request, Write.RepeatPolicy repeatPolicy, PartTargets.Target target, ExecutionContext context) {
+            WriteRequest request,
+            Write.RepeatPolicy repeatPolicy,
+            PartTargets.Target target,
+            ExecutionContext context) {
         try (ChangeWriter writer = new ChangeWriter(
                 Write.Kind.valueOf(request.getKind()),
                 repeatPolicy,

@@ -1,8 +1,5 @@
 package io.wharf.executor.bulk;
 
-import java.util.stream.Stream;
-import io.wharf.table.projection.ProjectionLayout;
-import io.wharf.executor.TargetValues;
 import com.google.common.collect.Iterators;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -12,12 +9,14 @@ import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.executor.TargetValues;
 import io.wharf.executor.merge.MergeOperator;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.index.BulkKeyLookup;
+import io.wharf.table.projection.ProjectionLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +40,8 @@ final class KeyJoin implements TaskStream.TaskSource {
 
     /** The key index, the address and the sort entry of a row. */
     private static final int OVERHEAD_BYTES_PER_ROW = 40;
+
+    private static final int TYPICAL_VALUE_BYTES = 10;
 
     private final TableDefinition table;
     private final DatabaseSnapshot snapshot;
@@ -135,17 +137,25 @@ final class KeyJoin implements TaskStream.TaskSource {
                             context);
                     if (attachesValues) {
                         changes.forEach(
-                                new TargetValues(addresses, targetColumns.listColumns(symbols), target.rows())::attachTo);
+                                new TargetValues(addresses, targetColumns.listColumns(symbols), target.rows())
+                                        ::attachTo);
                     }
                     return changes;
                 });
     }
 
+    static int computeMaxWindowRowCount(long targetRowCount) {
+        return Math.clamp(targetRowCount / TARGET_ROWS_PER_WINDOW_ROW, MIN_WINDOW_ROW_LIMIT, MAX_WINDOW_ROW_LIMIT);
+    }
+
+    /** Estimates the size of a row in a window. */
+    static long estimateRowBytes(MergeOperator merge) {
+        return OVERHEAD_BYTES_PER_ROW
+                + (long) TYPICAL_VALUE_BYTES * merge.getSource().outputs().size();
+    }
+
     private BatchList readWindow() {
-        int maxRowCount = Math.clamp(
-                snapshot.getTable(table.id()).getRowCount() / TARGET_ROWS_PER_WINDOW_ROW,
-                MIN_WINDOW_ROW_LIMIT,
-                MAX_WINDOW_ROW_LIMIT);
+        int maxRowCount = computeMaxWindowRowCount(snapshot.getTable(table.id()).getRowCount());
         List<RowBatch> batches = new ArrayList<>();
         long rowCount = 0;
         long sizeBytes = 0;

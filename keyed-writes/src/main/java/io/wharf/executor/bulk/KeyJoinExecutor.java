@@ -140,7 +140,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
     /** Returns null if the node already runs the equivalent of {@link #MAX_RUNNING_COUNT} large joins, or the memory pool has no room for another. */
     @Nullable
     RowStream tryStartJoin(MergeOperator merge, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
-        int permitCount = hasSmallSource(merge, context.snapshot()) ? 1 : SMALL_JOIN_DIVISOR;
+        int permitCount = countPermits(merge, context.snapshot());
         if (!permits.tryAcquire(permitCount)) {
             return null;
         }
@@ -165,14 +165,21 @@ public final class KeyJoinExecutor implements AutoCloseable {
         }
     }
 
-    /** Returns whether the source only scans tables, which have few rows in all, and at most an eighth of the target's. */
-    private static boolean hasSmallSource(MergeOperator merge, DatabaseSnapshot snapshot) {
+    /** A join takes the permits that its windows can fill, or one if its source has few rows, and at most an eighth of the target's. */
+    private int countPermits(MergeOperator merge, DatabaseSnapshot snapshot) {
         long targetRowCount = snapshot.getTable(merge.getTarget().table().id()).getRowCount();
-        return !Plans.containsNode(
+        long sourceRowCount = Plans.containsNode(
                         merge.getSource(),
                         node -> node instanceof Plan.TableFunction || node instanceof Plan.CommonTableScan)
-                && countScannedRows(merge.getSource(), snapshot)
-                        <= Math.min(MAX_SMALL_SOURCE_ROW_COUNT, targetRowCount / 8);
+                ? Long.MAX_VALUE
+                : countScannedRows(merge.getSource(), snapshot);
+        if (sourceRowCount <= Math.min(MAX_SMALL_SOURCE_ROW_COUNT, targetRowCount / 8)) {
+            return 1;
+        }
+        long windowBytes = Math.min(sourceRowCount, KeyJoin.computeMaxWindowRowCount(targetRowCount))
+                * KeyJoin.estimateRowBytes(merge);
+        return Math.clamp(
+                Math.ceilDiv(windowBytes * SMALL_JOIN_DIVISOR, settings.maxWindowBytes), 1, SMALL_JOIN_DIVISOR);
     }
 
     private static long countScannedRows(Plan plan, DatabaseSnapshot snapshot) {

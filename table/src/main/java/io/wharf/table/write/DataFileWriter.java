@@ -1,6 +1,5 @@
 package io.wharf.table.write;
 
-import io.wharf.table.projection.state.DeltaCollector;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.FutureResults;
@@ -29,6 +28,7 @@ import io.wharf.table.partial.PartialFileBuilder;
 import io.wharf.table.partial.PartialRow;
 import io.wharf.table.partial.RowResolver;
 import io.wharf.table.partial.SliceSizer;
+import io.wharf.table.projection.state.DeltaCollector;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.ObjectReference;

@@ -1,17 +1,17 @@
 package io.wharf.table.write;
 
-import java.util.function.Supplier;
-import io.wharf.table.proto.RunMergeTask;
-import io.wharf.common.Cancellation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.Cancellation;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.TableStorage;
 import io.wharf.table.proto.KeyCheck;
 import io.wharf.table.proto.PartTarget;
+import io.wharf.table.proto.RunMergeTask;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableState;
 import io.wharf.table.state.TableSubsets;
+import java.util.function.Supplier;
 
 /** A worker's side of the messages of a {@link PartAssembler}. */
 public final class PartTargets {

@@ -1,8 +1,5 @@
 package io.wharf.table.write;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.wharf.table.projection.state.DeltaCollector;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.wharf.data.ColumnDefinition;
@@ -19,6 +16,7 @@ import io.wharf.table.key.KeyBatch;
 import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.partial.PartialUpdate;
 import io.wharf.table.partial.RowResolver;
+import io.wharf.table.projection.state.DeltaCollector;
 import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.SegmentRecord;
@@ -33,8 +31,10 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of one statement to one table. One thread uses it. Keys are checked at the end of the statement, after all
@@ -104,7 +104,8 @@ public final class TableWriter implements AutoCloseable {
         deletes = new MaskEdits(original, workspace.getUploadScope());
         inlineFactor = workspace.getUploadScope().inlineFactor();
         fileWriter = new DataFileWriter(workspace.getUploadScope(), original.getDefinition(), this::announceFile);
-        collector = original.getProjections().isEmpty() ? null : new DeltaCollector(workspace.getUploadScope(), original);
+        collector =
+                original.getProjections().isEmpty() ? null : new DeltaCollector(workspace.getUploadScope(), original);
         fileWriter.setCollector(collector);
         acceptedRows = original.withTree(SegmentTree.EMPTY);
         StoredIndex primaryIndex = original.getIndexes().findPrimaryIndex();

@@ -135,12 +135,14 @@ public final class Workspace {
 
     /** Returns whether uncommitted partial rows or projection deltas may need files of {@link #getBase}, whose version must then stay pinned until the commit. */
     public boolean inheritsFromBase() {
-        return stagedTables.entrySet().stream()
-                .anyMatch(staged -> staged.getValue().baseVersions().contains(base.getVersion())
-                        || (base.findTableState(staged.getKey()) instanceof TableState committed
-                                && view.getTableState(staged.getKey())
-                                        .getProjections()
-                                        .hasDeltaBasedOn(committed.getTree())));
+        return stagedTables.entrySet().stream().anyMatch(staged -> {
+            TableState committed = base.findTableState(staged.getKey());
+            return staged.getValue().baseVersions().contains(base.getVersion())
+                    || (committed != null
+                            && view.getTableState(staged.getKey())
+                                    .getProjections()
+                                    .hasDeltaBasedOn(committed.getTree()));
+        });
     }
 
     /** Returns whether a restored file may be, or an uploaded partial file may inherit from, a file that a VACUUM FULL up to {@code state} has erased. */

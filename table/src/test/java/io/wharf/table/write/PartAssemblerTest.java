@@ -71,7 +71,8 @@ class PartAssemblerTest {
             assembler.stageFiles();
             String leasePrefix = TestDatabase.PREFIX + "data/%020d-".formatted(database.head.getVersion());
 
-            assertThat(Changes.listObjects(database.commitWorkspace(assembler.finishWrite(new MergeTasks(database.head.getUploadScope(), table)))))
+            assertThat(Changes.listObjects(database.commitWorkspace(
+                            assembler.finishWrite(new MergeTasks(database.head.getUploadScope(), table)))))
                     .hasSize(2)
                     .allMatch(object -> object.getKey().startsWith(leasePrefix));
             assertThat(database.scanTable(database.head).values())

@@ -1,16 +1,15 @@
 package io.wharf.table.projection.run;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.function.BiFunction;
-import io.wharf.table.page.PageReader;
-import io.wharf.table.TaskThreads;
 import io.wharf.data.vector.RowBatch;
-import java.util.ArrayList;
+import io.wharf.table.TaskThreads;
+import io.wharf.table.page.PageReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts several runs at the same keys, into ranges with about equally many entries. Entries of one key stay together. */
 final class KeySplitter {
@@ -35,7 +34,8 @@ final class KeySplitter {
 
     /** Returns, for each of the first ranges, how many entries of each run are in it or before it. There is at least one range. */
     List<long[]> findSplits(long rangeEntryCount, int maxRangeCount) {
-        long[] entryCounts = runs.stream().mapToLong(ProjectionRun::getEntryCount).toArray();
+        long[] entryCounts =
+                runs.stream().mapToLong(ProjectionRun::getEntryCount).toArray();
         long totalCount = Arrays.stream(entryCounts).sum();
         long rangeCount = Math.max(1, (totalCount + rangeEntryCount / 2) / rangeEntryCount);
         if (rangeCount == 1) {
@@ -56,11 +56,15 @@ final class KeySplitter {
                         1, Math.min(Math.min(maxRangeCount, rangeCount - 1), samples.size() / samplesPerRange))
                 .mapToObj(range -> samples.get((int) range * samplesPerRange - 1))
                 .toList();
-        List<long[]> countsByRun = mapRuns((loader, run) ->
-                keys.stream().mapToLong(key -> countEntriesUpTo(loader, run, key)).toArray());
+        List<long[]> countsByRun = mapRuns((loader, run) -> keys.stream()
+                .mapToLong(key -> countEntriesUpTo(loader, run, key))
+                .toArray());
         Stream<long[]> splits = IntStream.range(0, keys.size())
-                .mapToObj(index -> countsByRun.stream().mapToLong(counts -> counts[index]).toArray());
-        return Stream.concat(splits, Stream.of(entryCounts)).limit(maxRangeCount).toList();
+                .mapToObj(index ->
+                        countsByRun.stream().mapToLong(counts -> counts[index]).toArray());
+        return Stream.concat(splits, Stream.of(entryCounts))
+                .limit(maxRangeCount)
+                .toList();
     }
 
     private <T> List<T> mapRuns(BiFunction<PageLoader, ProjectionRun, T> function) {

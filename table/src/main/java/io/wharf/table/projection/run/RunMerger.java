@@ -1,12 +1,8 @@
 package io.wharf.table.projection.run;
 
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import io.wharf.table.TaskThreads;
 import io.wharf.common.memory.MemoryPool;
-import com.google.common.collect.Lists;
-import io.wharf.common.Cancellation;
 import io.wharf.table.TableStorage;
+import io.wharf.table.TaskThreads;
 import io.wharf.table.projection.ProjectionShape;
 import io.wharf.table.proto.ProjectionMergeStep;
 import io.wharf.table.proto.ProjectionMergeTask;
@@ -16,10 +12,9 @@ import io.wharf.table.write.UploadScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Merges stored runs in steps. A step is a few tasks for adjacent key ranges, which may run on different threads and nodes. */
 public final class RunMerger {
@@ -70,8 +65,8 @@ public final class RunMerger {
                 mergeEntryCount / TASKS_PER_MERGE,
                 MIN_TASK_FILE_COUNT * fileRowCount,
                 MAX_TASK_FILE_COUNT * fileRowCount);
-        List<long[]> splits =
-                new KeySplitter(new RunLayout(shape), storage.getPageReader(), inputs).findSplits(taskEntryCount, maxTaskCount);
+        List<long[]> splits = new KeySplitter(new RunLayout(shape), storage.getPageReader(), inputs)
+                .findSplits(taskEntryCount, maxTaskCount);
         ProjectionMergeStep.Builder step = ProjectionMergeStep.newBuilder().setOutputId(merge.outputId());
         for (int index = 0; index < inputs.size(); index++) {
             StoredRun input = inputs.get(index);
@@ -133,7 +128,10 @@ public final class RunMerger {
             int slotCount,
             Function<List<ProjectionMergeTask>, List<List<ProjectionPart>>> taskRunner) {
         return mergeRuns(
-                new PartUploader(scope, new RunLayout(shape), RunOptions.DEFAULT, _ -> {}), runs, slotCount, taskRunner);
+                new PartUploader(scope, new RunLayout(shape), RunOptions.DEFAULT, _ -> {}),
+                runs,
+                slotCount,
+                taskRunner);
     }
 
     static Optional<ProjectionRunRecord> mergeRuns(
@@ -176,8 +174,8 @@ public final class RunMerger {
 
     /** Returns the size of the tasks of a merge that a writer waits for. They fill {@code slotCount} slots a whole number of times. */
     static long computeTaskEntryCount(TableStorage storage, List<? extends ProjectionRun> runs, int slotCount) {
-        long slotEntryCount =
-                Math.ceilDiv(runs.stream().mapToLong(ProjectionRun::getEntryCount).sum() + 1, slotCount);
+        long slotEntryCount = Math.ceilDiv(
+                runs.stream().mapToLong(ProjectionRun::getEntryCount).sum() + 1, slotCount);
         int fileRowCount = storage.getOptions().fileRowCount();
         return Math.max(
                 Math.ceilDiv(fileRowCount, WRITER_TASKS_PER_FILE),

@@ -172,7 +172,9 @@ public final class RunWriter implements AutoCloseable {
         List<List<MemoryRun>> ranges = new ArrayList<>();
         long[] starts = new long[runs.size()];
         for (long[] ends : new KeySplitter(output.layout(), null, runs)
-                .findSplits(RunMerger.computeTaskEntryCount(output.scope().storage(), runs, threadCount), Integer.MAX_VALUE)) {
+                .findSplits(
+                        RunMerger.computeTaskEntryCount(output.scope().storage(), runs, threadCount),
+                        Integer.MAX_VALUE)) {
             ranges.add(sliceRuns(runs, starts, ends));
             starts = ends;
         }

@@ -26,7 +26,8 @@ final class DeltaWriter implements AutoCloseable {
     private final List<RunWriter> writers;
     private final int threadCount;
     private final Semaphore taskPermits;
-    private final Cancellation cancellation = Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new);
+    private final Cancellation cancellation =
+            Objects.requireNonNullElseGet(Cancellation.findCurrent(), Cancellation::new);
     private final List<CompletableFuture<?>> tasks = new ArrayList<>();
     private final AtomicLong addedRowCount = new AtomicLong();
     private final AtomicLong removedRowCount = new AtomicLong();
@@ -44,7 +45,9 @@ final class DeltaWriter implements AutoCloseable {
     /** Starts to sort {@code rows}, which have the uploader's columns. It blocks while all workers are busy. */
     void submitRows(InlineRows rows) {
         submitTask(() -> {
-            for (int index = 0; index < Math.max(rows.added().size(), rows.removed().size()); index++) {
+            for (int index = 0;
+                    index < Math.max(rows.added().size(), rows.removed().size());
+                    index++) {
                 // An old and a new version of a row cancel soonest if they are sorted together.
                 if (index < rows.removed().size()) {
                     addRows(rows.removed().get(index), false);

@@ -1,10 +1,5 @@
 package io.wharf.table.projection.state;
 
-import io.wharf.table.write.MergeTasks;
-import io.wharf.table.write.MergeTaskRunner;
-import java.util.IdentityHashMap;
-import java.util.Collections;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.memory.MemoryPool;
@@ -22,14 +17,18 @@ import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
+import io.wharf.table.write.MergeTaskRunner;
+import io.wharf.table.write.MergeTasks;
 import io.wharf.table.write.UploadScope;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,8 +185,7 @@ public final class ProjectionDeltas {
                 delta.stored().getUploadsCount() > 0 && ChangedRows.countRows(changes) > inlineRowLimit;
         if (!isLargeCorrection
                 && sizeBytes <= MAX_INLINE_BYTES
-                && delta.inline().countRows() + ChangedRows.countRows(changes)
-                        <= getMaxInlineRowCount(storage)) {
+                && delta.inline().countRows() + ChangedRows.countRows(changes) <= getMaxInlineRowCount(storage)) {
             List<RowBatch> cached = new ArrayList<>();
             List<ChangedRows> unread = storage.getRemovedRows().takeRows(staged.view(), changes, cached);
             return delta.withContent(
@@ -198,8 +196,7 @@ public final class ProjectionDeltas {
         }
         RunUploader uploader = delta.createUploader(staged.scope());
         ProjectionDelta uploaded = uploader.uploadRows(changes, delta.inline());
-        return delta.withContent(
-                uploader.sumUploads(List.of(delta.stored(), uploaded)), InlineRows.EMPTY);
+        return delta.withContent(uploader.sumUploads(List.of(delta.stored(), uploaded)), InlineRows.EMPTY);
     }
 
     static long getMaxInlineRowCount(TableStorage storage) {

@@ -1,9 +1,8 @@
 package io.wharf.table.projection.state;
 
-import com.google.common.annotations.VisibleForTesting;
-import java.util.concurrent.atomic.LongAdder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.annotations.VisibleForTesting;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The projected columns of the file rows that point writes are about to delete. Each session reads its own, so that the one thread that

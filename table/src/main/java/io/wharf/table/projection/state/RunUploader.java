@@ -1,28 +1,22 @@
 package io.wharf.table.projection.state;
 
-import java.util.function.BiFunction;
-import io.wharf.table.write.MergeTaskRunner;
-import io.wharf.table.proto.RunMergeResult;
-import io.wharf.table.proto.RunMergeTask;
-import io.wharf.table.TaskThreads;
 import com.google.common.collect.Lists;
-import io.wharf.common.Cancellation;
-import io.wharf.common.CancellationPoints;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.vector.RowBatch;
+import io.wharf.table.TaskThreads;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.run.RunMerger;
 import io.wharf.table.projection.run.RunRecords;
-import io.wharf.table.projection.run.RunWriter;
 import io.wharf.table.proto.ProjectionDelta;
 import io.wharf.table.proto.ProjectionRunRecord;
 import io.wharf.table.proto.ProjectionRuns;
+import io.wharf.table.proto.RunMergeResult;
+import io.wharf.table.proto.RunMergeTask;
+import io.wharf.table.write.MergeTaskRunner;
 import io.wharf.table.write.UploadScope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.function.BiFunction;
 
 /**
  * Sorts table rows into stored runs of {@code layouts}, on all cores. It reads each row once.
@@ -111,10 +105,12 @@ record RunUploader(UploadScope scope, List<ProjectionLayout> layouts, List<Colum
                         runs,
                         runner.getSlotCount(),
                         tasks -> Lists.transform(
-                                runner.runTasks(Lists.transform(tasks, task -> RunMergeTask.newBuilder()
-                                        .setLayoutId(layout.getId())
-                                        .setProjection(task)
-                                        .build())),
+                                runner.runTasks(Lists.transform(
+                                        tasks,
+                                        task -> RunMergeTask.newBuilder()
+                                                .setLayoutId(layout.getId())
+                                                .setProjection(task)
+                                                .build())),
                                 RunMergeResult::getProjectionPartsList))
                 .stream()
                 .toList();

@@ -109,8 +109,8 @@ class RunReaderTest {
         List<ProjectionRunRecord> runs = IntStream.range(0, 2)
                 .mapToObj(runIndex ->
                         writeRun(IntStream.range(0, 60_000).filter(row -> (row % 5 < 2 ? 0 : 1) == runIndex), 1))
-                .map(run -> mergeRuns(List.of(run, writeRun(IntStream.of(0), 1)))
-                        .orElseThrow())
+                .map(run ->
+                        mergeRuns(List.of(run, writeRun(IntStream.of(0), 1))).orElseThrow())
                 .toList();
         assertThat(runs.getFirst().getParts(3).getSpansList()).isNotEmpty();
         while (runs.size() > 1) {
@@ -188,8 +188,7 @@ class RunReaderTest {
                             .map(row -> SECOND * (order == TimeOrder.DESCENDING ? 59_999 - row : row))
                             .toArray());
         }
-        assertThat(mergeRuns(runs).map(RunRecords::countEntries))
-                .hasValue(60_000L);
+        assertThat(mergeRuns(runs).map(RunRecords::countEntries)).hasValue(60_000L);
     }
 
     @Test
