@@ -14,6 +14,9 @@ The general executor granted permits in order of arrival. Under overload, each q
 
 DuckDB cannot suspend a query, so a fair order is not enough against runaways. An excluded role therefore exceeds the limit, which is allowed only while another role holds several permits.
 
+The median alone refused work on an idle node: 5 s after five timeouts of 8 s, five of a role's eight queries of 0.2 s got 53000 on arrival. That refusal now also needs
+present evidence: a query of the role that ended in the last second, or the wait of its first queued one.
+
 ## Measurements
 
 One node and its storage on 4 cores. Aggregates of 24 million rows whose constants never repeat arrived for 20 s at 20 times the capacity of about 2 a second, with a timeout of 4 s. Three alternating runs.

@@ -82,7 +82,7 @@ public final class AdmissionQueue {
     }
 
     synchronized void recordServiceTime(String roleName, long nanos) {
-        serviceTimes.recordTime(roleName, nanos);
+        serviceTimes.recordTime(roleName, nanos, ticker.read());
     }
 
     /** Waits at most {@code timeout} for a permit, which the caller then releases, or throws 53000. */
@@ -187,15 +187,28 @@ public final class AdmissionQueue {
         long serviceNanos = serviceTimes.estimateNanos(roleName);
         if (!isAdmitted && serviceNanos > 0) {
             long slackNanos = remainingNanos - (long) (SERVICE_TIME_MARGIN * (double) serviceNanos);
-            if (aheadCount > 0 && serviceNanos / permitCount * aheadCount > slackNanos) {
-                return CompletableFuture.completedFuture(false);
-            }
             // A query can be far cheaper than its role's others, so it always may wait a little.
             maxWaitNanos = Math.min(maxWaitNanos, Math.max(slackNanos, remainingNanos / MIN_WAIT_DIVISOR));
+            if (aheadCount > 0
+                    && Math.min(serviceNanos, measureCurrentNanos(roleName)) / permitCount * aheadCount
+                            > maxWaitNanos) {
+                return CompletableFuture.completedFuture(false);
+            }
         }
         CompletableFuture<Boolean> grant = new CompletableFuture<>();
         (isAdmitted ? admittedWaiters : newWaiters).add(new Waiter(grant, roleName, ticker.read(), maxWaitNanos));
         return grant;
+    }
+
+    /** Returns the longest service time that the present confirms. The median may be that of other queries, hours ago. */
+    private long measureCurrentNanos(String roleName) {
+        long nowNanos = ticker.read();
+        long waitNanos = newWaiters.stream()
+                .filter(waiter -> waiter.roleName.equals(roleName))
+                .findFirst()
+                .map(waiter -> nowNanos - waiter.arrivalNanos)
+                .orElse(0L);
+        return Math.max(waitNanos, serviceTimes.getRecentNanos(roleName, nowNanos));
     }
 
     private int countWaiters(String roleName) {

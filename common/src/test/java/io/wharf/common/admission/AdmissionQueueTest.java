@@ -107,6 +107,26 @@ class AdmissionQueueTest {
     }
 
     @Test
+    void queuesABurstOfCheapRequestsAfterEarlierTimeouts() {
+        long timeoutNanos = Duration.ofSeconds(8).toNanos();
+        for (int index = 0; index < 5; index++) {
+            queue.recordServiceTime("analyst", timeoutNanos);
+        }
+        nowNanos += Duration.ofSeconds(5).toNanos();
+        List<CompletableFuture<Boolean>> burst = Stream.generate(
+                        () -> queue.requestPermit(false, "analyst", timeoutNanos))
+                .limit(8)
+                .toList();
+        assertThat(burst).noneMatch(CompletableFuture::isDone);
+
+        nowNanos += Duration.ofMillis(500).toNanos();
+        assertThat(queue.requestPermit(false, "analyst", timeoutNanos)).isCompletedWithValue(false);
+        queue.releasePermit();
+        burst.forEach(_ -> queue.releasePermit("analyst"));
+        assertThat(burst).allSatisfy(grant -> assertThat(grant).isCompletedWithValue(true));
+    }
+
+    @Test
     void sharesThePermitsAmongRoles() {
         AdmissionQueue shared = new AdmissionQueue("a permit", 2, DelayLimits.createBatch(8), new Ticker() {
             @Override
