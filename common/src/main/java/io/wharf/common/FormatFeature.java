@@ -8,6 +8,7 @@ public enum FormatFeature {
 
     ROW_SLOTS(7, "row slots and paged key indexes"),
 
+    MERGE_SHARES(7, "dividing a merge among nodes"),
     BACKUP_OBJECT_LISTS(7, "listing the objects of a backup outside its manifest"),
 
     SLOW_STATE(7, "the node state slow"),

@@ -7,6 +7,7 @@ import com.google.common.io.CountingOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.ClusterFormat;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.MemoryLimiter;
 import io.wharf.common.WharfException;
 import io.wharf.common.admission.ReadAdmission;
@@ -30,6 +31,7 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.KeyCache;
 import io.wharf.table.index.PrimaryKeyRuns;
 import io.wharf.table.key.SharedKeyFilters;
+import io.wharf.table.merge.MergeShares;
 import io.wharf.table.page.PageReader;
 import io.wharf.table.partial.BaseRowReader;
 import io.wharf.table.partial.PartialFileCache;
@@ -302,6 +304,12 @@ public final class TableStorage implements AutoCloseable {
     /** Their tasks take seconds, for which a flush must not wait. */
     public WorkerPool getProjectionWorkers() {
         return projectionWorkers;
+    }
+
+    /** Returns whether nodes may divide a merge whose inputs and output have {@code entryCount} entries. */
+    public boolean isMergeDivisible(long entryCount) {
+        return entryCount >= (long) MergeShares.MIN_DIVIDED_FILE_COUNT * options.fileRowCount
+                && getClusterFormat().allowsFeature(FormatFeature.MERGE_SHARES);
     }
 
     public WorkerPool getTransferWorkers() {

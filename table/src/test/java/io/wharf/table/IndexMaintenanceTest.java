@@ -19,6 +19,9 @@ import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.IndexMerges;
 import io.wharf.table.index.IndexReader;
 import io.wharf.table.index.IndexSize;
+import io.wharf.table.index.LiveRowFilter;
+import io.wharf.table.merge.MergeStep;
+import io.wharf.table.merge.WorkShare;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.run.EntryBuffer;
 import io.wharf.table.run.KeySpan;
@@ -126,34 +129,39 @@ class IndexMaintenanceTest {
         assertThat(hasChunkedRun).isTrue();
     }
 
-    /** Each round prepares steps of disjoint merges on one version, on random numbers of threads, and commits them in any order. */
+    /** Each round prepares the steps and shares of random nodes on one version, and commits them in any order, twice or never. */
     @ParameterizedTest
-    @CsvSource({"1, 60", "2, 1000000", "3, 0"})
-    void mergesDisjointRunsAndRangesOfKeysConcurrently(long seed, long valueCount) {
+    @CsvSource({"1, 2", "2, 1000000", "3, 0"})
+    void mergesDisjointRunsAndSharesOfStepsConcurrently(long seed, long valueCount) {
         Random random = new Random(seed);
         database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)));
-        for (int commit = 0; commit < 320; commit++) {
+        for (int commit = 0; commit < 700; commit++) {
             database.commitWorkspace(TestDatabase.insertRows(
                     database.beginTransaction(),
                     RowBatch.of(
                             PLAIN_TABLE.getColumnTypes(),
-                            LongStream.range(nextKey, nextKey + 12)
+                            LongStream.range(nextKey, nextKey + 11)
                                     .mapToObj(key -> List.of(key, valueCount == 0 ? key : random.nextLong(valueCount)))
                                     .toList())));
-            nextKey += 12;
+            nextKey += 11;
         }
         int maxMergeCount = 0;
-        int maxThreadCount = 0;
+        int shareCount = 0;
+        LiveRowFilter liveRows = new LiveRowFilter();
         for (List<IndexMerges.Merge> due = chooseMerges(); !due.isEmpty(); due = chooseMerges()) {
             assertThat(due.stream().flatMap(merge -> merge.runIds().stream())).doesNotHaveDuplicates();
             assertThat(findMerges().chooseMerges(due, Set.of())).isEmpty();
             maxMergeCount = Math.max(maxMergeCount, due.size());
             List<TransactionChanges> steps = new ArrayList<>();
             for (IndexMerges.Merge merge : due) {
-                IndexMerges.Step step = findMerges().findStep(merge).orElseThrow();
-                int threadCount = Math.min(step.maxThreadCount(), 1 + random.nextInt(5));
-                maxThreadCount = Math.max(maxThreadCount, threadCount);
-                steps.add(step.writer().apply(threadCount));
+                for (int attempt = 0; attempt < 2; attempt++) {
+                    int nodeCount = 2 + random.nextInt(2);
+                    findMerges()
+                            .findStep(merge, new WorkShare(random.nextInt(nodeCount), nodeCount), liveRows)
+                            .orElseThrow()
+                            .writer()
+                            .ifPresent(writer -> steps.add(writer.apply(database.storage.getProjectionWorkers())));
+                }
             }
             database.commitWorkspace(TestDatabase.deleteKeys(
                     database.beginTransaction(), random.longs(10, 0, nextKey).distinct()));
@@ -163,15 +171,27 @@ class IndexMaintenanceTest {
             }
             Collections.shuffle(steps, random);
             for (TransactionChanges step : steps) {
-                assertThat(database.head.checkChanges(step)).isInstanceOf(ChangeCheck.Valid.class);
-                database.commitChanges(step);
-                assertIndexHasCoveredRows();
+                if (database.head.checkChanges(step) instanceof ChangeCheck.Valid) {
+                    database.commitChanges(step);
+                    shareCount +=
+                            step.getIndexEdits(0).getAdditions().getRuns(0).getSharesCount();
+                    assertThat(database.head.listObjects()).containsAll(Changes.listObjects(step));
+                    assertThat(database.head.checkChanges(step)).isInstanceOf(ChangeCheck.Conflict.class);
+                    assertIndexHasCoveredRows();
+                }
             }
+            DatabaseState restored = Checkpoint.readState(
+                    database.storage,
+                    TestDatabase.PREFIX,
+                    Checkpoint.write(database.head, null).getRoot());
+            assertThat(restored.listObjects()).isEqualTo(database.head.listObjects());
+            database.head = restored;
         }
+        liveRows.close();
         assertThat(database.head.getTableState(TABLE_ID).getTree().hasStoredSets())
                 .isTrue();
-        assertThat(maxMergeCount).isGreaterThan(2);
-        assertThat(maxThreadCount).isGreaterThan(2);
+        assertThat(maxMergeCount).isGreaterThan(1);
+        assertThat(shareCount).isGreaterThan(1);
         assertThat(measureIndex().runCount()).isLessThan(3);
         assertThat(measureIndex().entryCount()).isLessThanOrEqualTo(nextKey);
         ColumnVector values = readInOrder(Integer.MAX_VALUE, Integer.MAX_VALUE);
@@ -238,8 +258,13 @@ class IndexMaintenanceTest {
         while (!findMerges().chooseMerges(List.of(), staleRunIds).isEmpty()) {
             IndexMerges.Merge merge =
                     findMerges().chooseMerges(List.of(), staleRunIds).getFirst();
-            database.commitChanges(
-                    findMerges().findStep(merge).orElseThrow().writer().apply(2));
+            try (LiveRowFilter liveRows = new LiveRowFilter()) {
+                database.commitChanges(findMerges()
+                        .findStep(merge, WorkShare.ALL, liveRows)
+                        .flatMap(MergeStep::writer)
+                        .orElseThrow()
+                        .apply(Runnable::run));
+            }
         }
     }
 

@@ -16,6 +16,8 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.index.IndexMaintenance.BuildOrder;
+import io.wharf.table.merge.MergeStep;
+import io.wharf.table.merge.WorkShare;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.ProjectionReader;
 import io.wharf.table.projection.run.RunMergePolicy;
@@ -27,6 +29,7 @@ import io.wharf.table.proto.ProjectionDelta;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Changes;
 import io.wharf.table.write.Workspace;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commits of a projection: their validation, and any order of stale edits. {@code -Dwharf.projection.seeds=N} runs more seeds. */
 public class ProjectionStateTest {
@@ -118,6 +122,46 @@ public class ProjectionStateTest {
         completeBuild();
         assertThat(findReader(database.head)).isPresent();
         assertEqualToScan(database.head);
+    }
+
+    /** Nodes that disagree on their number write shares and whole steps, which commit in any order, twice or never. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void equalsTheTableWhileNodesDivideAMerge(long seed) {
+        Random random = new Random(seed);
+        completeBuild();
+        for (int commit = 0; commit < 3; commit++) {
+            int firstKey = KEY_COUNT + commit;
+            database.commitRows(LongStream.range(0, 3000).map(row -> firstKey + 3 * row));
+        }
+        RunMergePolicy.Merge merge = RunMergePolicy.Merge.create(getProjection().listRunIds());
+        List<TransactionChanges> delayed = new ArrayList<>();
+        int joinCount = 0;
+        while (getProjection().findMergeStep(merge).isPresent()) {
+            int nodeCount = 2 + random.nextInt(2);
+            getProjection()
+                    .findMergeStep(merge, new WorkShare(random.nextInt(nodeCount), nodeCount))
+                    .flatMap(MergeStep::writer)
+                    .ifPresent(writer -> delayed.add(writer.apply(Runnable::run)));
+            while (!delayed.isEmpty() && random.nextBoolean()) {
+                TransactionChanges edit = delayed.remove(random.nextInt(delayed.size()));
+                if (database.head.checkChanges(edit) instanceof ChangeCheck.Valid) {
+                    // The lease of an object from an earlier commit may have been revoked.
+                    assertThat(database.head.listObjects()).noneMatch(Changes.listUploads(edit)::contains);
+                    database.commitChanges(edit);
+                    joinCount += edit.getProjectionEdits(0).getMergeStep().getJoinsShares() ? 1 : 0;
+                    assertThat(database.head.checkChanges(edit)).isInstanceOf(ChangeCheck.Conflict.class);
+                    database.head = Checkpoint.readState(
+                            database.storage,
+                            TestDatabase.PREFIX,
+                            Checkpoint.write(database.head, null).getRoot());
+                    assertThat(database.head.listObjects()).containsAll(Changes.listObjects(edit));
+                    assertEqualToScan(database.head);
+                }
+            }
+        }
+        assertThat(joinCount).isPositive();
+        assertThat(getProjection().listRunIds()).containsExactly(merge.outputId());
     }
 
     @Test

@@ -36,6 +36,7 @@ public enum MemoryUse {
     BLOCK_STATES(Kind.SESSION, 4, "the states of cached blocks"),
     COLUMN_LOADS(Kind.SESSION, 3, "columns that are being decoded"),
     RESOLVED_ROWS(Kind.SESSION, 15, "the values that partial rows are reading from their bases"),
+    LIVE_ROW_BITMAPS(Kind.SESSION, 12, "the ids of live rows that index merges test"),
     CATALOG_ROWS(Kind.SESSION, 30, "the rows of system tables"),
     BUCKET_FILES(Kind.SESSION, 25, "the rows of files that COPY reads or writes in buckets"),
     ICEBERG_COPIES(Kind.SESSION, 25, "the rows that are being copied for Iceberg readers"),

@@ -5,6 +5,7 @@ import io.wharf.catalog.TaskAttempts;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.CommitService;
 import io.wharf.common.WharfException;
+import io.wharf.table.merge.WorkShare;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +29,7 @@ public final class Compactor implements AutoCloseable {
     /** The merges of small runs need a permit beside a build and the merges of large ones. */
     private final RewritePool projectionPool;
 
+    private final MergePool mergePool;
     private final Map<String, DatabaseCompactor> compactors = new ConcurrentHashMap<>();
 
     private final RewriteFailures failures;
@@ -47,6 +49,9 @@ public final class Compactor implements AutoCloseable {
         indexPool = new RewritePool("index-", Math.max(2, maxCount));
         materializationPool = new RewritePool("materialization-", Math.max(1, coreCount / 4));
         projectionPool = new RewritePool("projection-", Math.max(6, maxCount));
+        // A task spends about a third of its time on its uploads.
+        mergePool = new MergePool(
+                Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WRITER, 2, Math.max(2, maxCount * 3 / 2)));
     }
 
     /** Returns whether this node has a task that other nodes could share in the database {@code databaseId}. Thread-safe. */
@@ -76,6 +81,7 @@ public final class Compactor implements AutoCloseable {
                                         indexPool,
                                         materializationPool,
                                         projectionPool,
+                                        mergePool,
                                         failures,
                                         attempts))
                         .scheduleWork(latestVersion, shares.getOrDefault(database.id(), WorkShare.ALL));
@@ -93,5 +99,6 @@ public final class Compactor implements AutoCloseable {
         indexPool.close();
         materializationPool.close();
         projectionPool.close();
+        mergePool.close();
     }
 }

@@ -18,6 +18,8 @@ import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.merge.MergeStep;
+import io.wharf.table.merge.WorkShare;
 import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.TransactionChanges;
@@ -34,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -182,6 +185,15 @@ final class DatabaseCompactor {
             commitChanges(getPool(key.kind()).writeFiles(recordAttempts(key, table, writer)));
             return committedVersion.get();
         }
+
+        @Override
+        public void runMerge(TaskKey key, BiFunction<DatabaseState, WorkShare, Optional<MergeStep>> findStep) {
+            new MergeLoop(this::acquireSnapshot, () -> share, ticker, mergePool)
+                    .runMerge(
+                            findStep,
+                            writer -> commitChanges(
+                                    recordAttempts(key, table, writer).get()));
+        }
     }
 
     private final Database database;
@@ -192,6 +204,7 @@ final class DatabaseCompactor {
     private final RewritePool indexPool;
     private final RewritePool materializationPool;
     private final RewritePool projectionPool;
+    private final MergePool mergePool;
     private final RewriteFailures failures;
     private final TaskAttempts attempts;
     private final Ticker ticker;
@@ -209,7 +222,7 @@ final class DatabaseCompactor {
     private int inspectedFormatVersion;
 
     private boolean workPending;
-    private WorkShare share = WorkShare.ALL;
+    private volatile WorkShare share = WorkShare.ALL;
     private final AtomicInteger sharedTaskCount = new AtomicInteger();
     private volatile long busyUntilNanos = Long.MIN_VALUE;
 
@@ -221,6 +234,7 @@ final class DatabaseCompactor {
             RewritePool indexPool,
             RewritePool materializationPool,
             RewritePool projectionPool,
+            MergePool mergePool,
             RewriteFailures failures,
             TaskAttempts attempts) {
         this.attempts = attempts;
@@ -233,6 +247,7 @@ final class DatabaseCompactor {
         this.indexPool = indexPool;
         this.materializationPool = materializationPool;
         this.projectionPool = projectionPool;
+        this.mergePool = mergePool;
         this.ticker = environment.ticker();
         this.clusterFormat = environment.tableStorage().getClusterFormat();
         this.maxTailBytes = environment.options().maxTailBytes();

@@ -2,12 +2,12 @@ package io.wharf.maintenance.compaction;
 
 import com.google.common.base.Ticker;
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.common.SqlState;
-import io.wharf.common.WharfException;
 import io.wharf.maintenance.compaction.DatabaseCompactor.TaskKey;
 import io.wharf.maintenance.compaction.DatabaseCompactor.TaskKind;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.index.IndexMerges;
+import io.wharf.table.index.LiveRowFilter;
+import io.wharf.table.merge.WorkShare;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
 import java.time.Duration;
@@ -19,12 +19,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Starts the builds, merges and purges of one table's B-tree indexes. Each index has one step of a build at a time, and as many steps of
- * merges as the pool has writers. A step also takes the idle writers. One thread calls {@link #inspectIndexes}.
+ * Starts the builds, merges and purges of one table's B-tree indexes. Each index has one step of a build at a time, and as many
+ * merges as the pool has writers. One thread calls {@link #inspectIndexes}.
  */
 final class IndexScheduler {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
@@ -54,7 +53,7 @@ final class IndexScheduler {
     /**
      * Starts the tasks that are due, and returns whether one may become due without a commit.
      *
-     * @param ownsLayout whether this node builds the index and starts its merges. Each started merge has its own node in {@code share}
+     * @param ownsLayout whether this node starts the index's merges. All nodes of {@code share} take part in builds and in large merges
      */
     boolean inspectIndexes(
             DatabaseState state, ProjectionScheduler.Tasks tasks, WorkShare share, LongPredicate ownsLayout) {
@@ -64,33 +63,28 @@ final class IndexScheduler {
         boolean isPending = false;
         for (long layoutId : layoutIds) {
             boolean isOwner = ownsLayout.test(layoutId);
-            if (isOwner) {
-                inspectBuild(indexes, layoutId, tasks);
-            }
+            inspectBuild(indexes, layoutId, tasks, share);
             Optional<IndexMerges> merges = indexes.findMerges(layoutId);
             if (merges.isPresent()) {
                 IndexProgress progress = progressByLayoutId.computeIfAbsent(layoutId, _ -> new IndexProgress());
                 isPending |= isOwner
                         && merges.get().countEntries() >= MIN_SAMPLED_ENTRY_COUNT
                         && inspectDeadEntries(state, layoutId, progress, tasks);
-                isPending |= inspectMerges(
-                        merges.get(),
-                        layoutId,
-                        progress,
-                        tasks,
-                        merge ->
-                                merge.isStarted() ? share.hasUnit(merge.runIds().getLast()) : isOwner);
+                isPending |= inspectMerges(merges.get(), layoutId, progress, tasks, isOwner);
             }
         }
         return isPending;
     }
 
-    private void inspectBuild(IndexMaintenance indexes, long layoutId, ProjectionScheduler.Tasks tasks) {
+    private void inspectBuild(
+            IndexMaintenance indexes, long layoutId, ProjectionScheduler.Tasks tasks, WorkShare share) {
         TaskKey key = new TaskKey(TaskKind.INDEX, layoutId);
         Function<IndexMaintenance, Optional<Supplier<TransactionChanges>>> findStep = current ->
-                current.findBuildStep(layoutId, IndexMaintenance.BuildOrder.NEWEST_FIRST, pool.getWriterCount());
+                current.findBuildStep(layoutId, IndexMaintenance.BuildOrder.NEWEST_FIRST, pool.getWriterCount(), share);
         if (tasks.isBlocked(key) || findStep.apply(indexes).isPresent()) {
-            tasks.startTask(List.of(key), () -> commitStep(key, tasks, findStep));
+            tasks.startTask(
+                    List.of(key),
+                    () -> tasks.commitNextStep(key, state -> findStep.apply(new IndexMaintenance(state, tableId))));
         }
     }
 
@@ -99,23 +93,23 @@ final class IndexScheduler {
             long layoutId,
             IndexProgress progress,
             ProjectionScheduler.Tasks tasks,
-            Predicate<IndexMerges.Merge> ownsMerge) {
+            boolean startsMerges) {
         List<IndexMerges.Merge> running = progress.runningMerges;
         running.removeIf(merge -> !tasks.isBlocked(createMergeKey(merge.runIds().getLast())));
         for (IndexMerges.Merge merge : merges.chooseMerges(running, progress.staleRunIds)) {
-            if (running.size() >= pool.getWriterCount() || !ownsMerge.test(merge)) {
-                continue;
+            if (merges.isDivided(merge) || (startsMerges && running.size() < pool.getWriterCount())) {
+                running.add(merge);
+                TaskKey key = createMergeKey(merge.runIds().getLast());
+                tasks.startTask(List.of(key), () -> {
+                    try (LiveRowFilter liveRows = new LiveRowFilter()) {
+                        tasks.runMerge(
+                                key,
+                                (state, share) -> new IndexMaintenance(state, tableId)
+                                        .findMerges(layoutId)
+                                        .flatMap(current -> current.findStep(merge, share, liveRows)));
+                    }
+                });
             }
-            running.add(merge);
-            TaskKey key = createMergeKey(merge.runIds().getLast());
-            tasks.startTask(
-                    List.of(key),
-                    () -> commitStep(
-                            key,
-                            tasks,
-                            current -> current.findMerges(layoutId)
-                                    .flatMap(currentMerges -> currentMerges.findStep(merge))
-                                    .map(step -> () -> pool.runWithIdleWriters(step.maxThreadCount(), step.writer()))));
         }
         return !running.isEmpty();
     }
@@ -138,22 +132,6 @@ final class IndexScheduler {
             });
         }
         return isDue || tasks.isBlocked(key);
-    }
-
-    /** Commits the step that {@code findStep} returns for the newest state. */
-    private void commitStep(
-            TaskKey key,
-            ProjectionScheduler.Tasks tasks,
-            Function<IndexMaintenance, Optional<Supplier<TransactionChanges>>> findStep) {
-        try (PinnedSnapshot pin = tasks.acquireSnapshot()) {
-            findStep.apply(new IndexMaintenance(pin.getState(), tableId))
-                    .ifPresent(step -> tasks.commitStep(key, step));
-        } catch (WharfException exception) {
-            // A compaction has replaced a source, or the session that created the index has done the same step.
-            if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
-                throw exception;
-            }
-        }
     }
 
     private static TaskKey createMergeKey(long runId) {

@@ -9,6 +9,8 @@ import io.wharf.common.WharfException;
 import io.wharf.maintenance.compaction.DatabaseCompactor.TaskKey;
 import io.wharf.maintenance.compaction.DatabaseCompactor.TaskKind;
 import io.wharf.table.index.IndexMaintenance;
+import io.wharf.table.merge.MergeStep;
+import io.wharf.table.merge.WorkShare;
 import io.wharf.table.projection.run.RunMergePolicy;
 import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.ProjectionBuild;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -51,6 +54,22 @@ final class ProjectionScheduler {
 
         /** Runs {@code writer}, commits its result, and returns the version. */
         long commitStep(TaskKey key, Supplier<TransactionChanges> writer);
+
+        /** Commits the step that {@code findStep} returns for the newest state, if any. */
+        default void commitNextStep(
+                TaskKey key, Function<DatabaseState, Optional<Supplier<TransactionChanges>>> findStep) {
+            try (PinnedSnapshot pin = acquireSnapshot()) {
+                findStep.apply(pin.getState()).ifPresent(step -> commitStep(key, step));
+            } catch (WharfException exception) {
+                // A compaction has replaced a source, or a statement has done the same step or has altered the table.
+                if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+                    throw exception;
+                }
+            }
+        }
+
+        /** See {@link MergeLoop#runMerge}. */
+        void runMerge(TaskKey key, BiFunction<DatabaseState, WorkShare, Optional<MergeStep>> findStep);
     }
 
     private record BuildProgress(long readRowCount, long sinceNanos) {}
@@ -116,15 +135,18 @@ final class ProjectionScheduler {
                 || ticker.read() - progress.sinceNanos > (build == null ? START_TIMEOUT : STALL_TIMEOUT).toNanos();
     }
 
-    /** Starts the merges that are due in the projections that {@code ownsLayout} accepts, and returns whether any is running. */
+    /** Joins the divided merges, and starts the others that are due in the projections that {@code ownsLayout} accepts. Returns whether any is running. */
     boolean inspectMerges(DatabaseState state, Tasks tasks, LongPredicate ownsLayout) {
         boolean hasBusyRuns = false;
         for (ProjectionMaintenance projection : ProjectionMaintenance.listProjections(state, tableId)) {
+            projection.listDividedMerges().stream()
+                    .filter(merge -> !tasks.isBlocked(createMergeKey(merge.outputId())))
+                    .forEach(merge -> startMerge(projection.getLayoutId(), merge, tasks));
+            Set<Long> busyRunIds = projection.listRunIds().stream()
+                    .filter(runId -> tasks.isBlocked(createMergeKey(runId)))
+                    .collect(Collectors.toSet());
+            hasBusyRuns |= !busyRunIds.isEmpty();
             if (ownsLayout.test(projection.getLayoutId())) {
-                Set<Long> busyRunIds = projection.listRunIds().stream()
-                        .filter(runId -> tasks.isBlocked(createMergeKey(runId)))
-                        .collect(Collectors.toSet());
-                hasBusyRuns |= !busyRunIds.isEmpty();
                 projection
                         .chooseMerge(busyRunIds)
                         .ifPresent(merge -> startMerge(projection.getLayoutId(), merge, tasks));
@@ -135,14 +157,13 @@ final class ProjectionScheduler {
 
     private void startRefresh(long layoutId, Predicate<ProjectionMaintenance> needsRefresh, Tasks tasks) {
         TaskKey key = new TaskKey(TaskKind.REFRESH, layoutId);
-        tasks.startTask(List.of(key), () -> {
-            var _ = tryCommitStep(
-                    key,
-                    layoutId,
-                    tasks,
-                    projection ->
-                            needsRefresh.test(projection) ? Optional.of(projection::writeRefresh) : Optional.empty());
-        });
+        tasks.startTask(
+                List.of(key),
+                () -> tasks.commitNextStep(
+                        key,
+                        state -> ProjectionMaintenance.findProjection(state, tableId, layoutId)
+                                .filter(needsRefresh)
+                                .map(projection -> projection::writeRefresh)));
     }
 
     private void startMerge(long layoutId, RunMergePolicy.Merge merge, Tasks tasks) {
@@ -151,13 +172,10 @@ final class ProjectionScheduler {
                 merge.getRunIds().stream()
                         .map(ProjectionScheduler::createMergeKey)
                         .toList(),
-                () -> {
-                    boolean hasAdvanced = true;
-                    while (hasAdvanced && !Thread.currentThread().isInterrupted()) {
-                        hasAdvanced =
-                                tryCommitStep(key, layoutId, tasks, projection -> projection.findMergeStep(merge));
-                    }
-                });
+                () -> tasks.runMerge(
+                        key,
+                        (state, share) -> ProjectionMaintenance.findProjection(state, tableId, layoutId)
+                                .flatMap(projection -> projection.findMergeStep(merge, share))));
     }
 
     private void startBuild(long layoutId, Tasks tasks) {
@@ -175,25 +193,6 @@ final class ProjectionScheduler {
                 }
             }
         });
-    }
-
-    /** Returns false if the newest state has no step, or if a statement has done the same step or has altered the table. */
-    private boolean tryCommitStep(
-            TaskKey key,
-            long layoutId,
-            Tasks tasks,
-            Function<ProjectionMaintenance, Optional<Supplier<TransactionChanges>>> findStep) {
-        try (PinnedSnapshot pin = tasks.acquireSnapshot()) {
-            return ProjectionMaintenance.findProjection(pin.getState(), tableId, layoutId)
-                    .flatMap(findStep)
-                    .map(step -> tasks.commitStep(key, step))
-                    .isPresent();
-        } catch (WharfException exception) {
-            if (exception.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
-                throw exception;
-            }
-            return false;
-        }
     }
 
     private static TaskKey createMergeKey(long runId) {

@@ -3,7 +3,6 @@ package io.wharf.maintenance.compaction;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Threads for flushes or for compactions. Few write files at one time, while the others wait for nodes to prefetch theirs. */
@@ -36,22 +35,6 @@ final class RewritePool implements AutoCloseable {
             return writer.get();
         } finally {
             writerPermits.release();
-        }
-    }
-
-    /**
-     * Within {@link #writeFiles}, calls {@code writer} with the number of threads that it may use: its own and the idle ones, up to
-     * {@code maxThreadCount}. One stays idle, so that a small task need not wait for a large one.
-     */
-    <T> T runWithIdleWriters(int maxThreadCount, IntFunction<T> writer) {
-        int extraCount = 0;
-        while (1 + extraCount < maxThreadCount && writerPermits.availablePermits() > 1 && writerPermits.tryAcquire()) {
-            extraCount++;
-        }
-        try {
-            return writer.apply(1 + extraCount);
-        } finally {
-            writerPermits.release(extraCount);
         }
     }
 

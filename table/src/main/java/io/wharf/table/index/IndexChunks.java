@@ -31,7 +31,7 @@ public final class IndexChunks {
     /** Chunks end at multiples of a part number, so a merge changes only the first chunk of an input. */
     private static IndexRunRecord.Builder writeRun(IndexRun run, ChunkStore store) {
         int chunkedPartCount = Math.max(0, run.getParts().size() - run.getEndPartNumber() % PARTS_PER_CHUNK);
-        IndexRunRecord.Builder stored = run.encodeRun(chunkedPartCount);
+        IndexRunRecord.Builder stored = run.encodeRun(chunkedPartCount).addAllShares(run.getShares());
         for (int start = 0; start < chunkedPartCount; ) {
             int end = start + PARTS_PER_CHUNK - (run.getFirstPartNumber() + start) % PARTS_PER_CHUNK;
             List<IndexPart> parts = Lists.transform(run.getParts().subList(start, end), RunPart::getDescriptor);

@@ -3,6 +3,8 @@ package io.wharf.table.index;
 import com.google.common.collect.Lists;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
+import io.wharf.table.merge.MergeStep;
+import io.wharf.table.merge.WorkShare;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
@@ -23,7 +25,10 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
     /** Bounds the work that a conflict or a restart discards. */
     private static final int MAX_STEP_FILE_COUNT = 4;
 
-    /** Two nodes that build one index start at opposite ends of the table. */
+    /** The nodes of a group take ranges with the row ids of this many files in turn. */
+    private static final long STRIPE_FILE_COUNT = 16;
+
+    /** A session and maintenance that build one index start at opposite ends of the table. */
     public enum BuildOrder {
         OLDEST_FIRST,
         NEWEST_FIRST
@@ -46,13 +51,21 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
 
     /** Returns the task that uploads the next step of a merge or build of the index {@code layoutId}, or empty if none is due. */
     public Optional<Supplier<TransactionChanges>> findNextStep(long layoutId, BuildOrder order) {
-        int threadCount = IndexBuild.getDefaultThreadCount(state.getStorage());
         return findMerges(layoutId)
                 .flatMap(merges -> merges.chooseMerges(List.of(), Set.of()).stream()
                         .findFirst()
-                        .flatMap(merges::findStep))
-                .<Supplier<TransactionChanges>>map(step -> () -> step.writer().apply(threadCount))
-                .or(() -> findBuildStep(layoutId, order, threadCount));
+                        .<Supplier<TransactionChanges>>map(merge -> () -> writeMergeStep(merges, merge)))
+                .or(() -> findBuildStep(
+                        layoutId, order, IndexBuild.getDefaultThreadCount(state.getStorage()), WorkShare.ALL));
+    }
+
+    private TransactionChanges writeMergeStep(IndexMerges merges, IndexMerges.Merge merge) {
+        try (LiveRowFilter liveRows = new LiveRowFilter()) {
+            return merges.findStep(merge, WorkShare.ALL, liveRows)
+                    .flatMap(MergeStep::writer)
+                    .orElseThrow()
+                    .apply(state.getStorage().getProjectionWorkers());
+        }
     }
 
     private Optional<StoredIndex> findMaintainedIndex(long layoutId) {
@@ -72,15 +85,21 @@ public record IndexMaintenance(DatabaseState state, long tableId) {
                         !listFilesToCover(getTable(), index).isEmpty()));
     }
 
-    /** Returns the task that indexes the next files on {@code threadCount} threads, or empty if the index {@code layoutId} is complete. */
-    public Optional<Supplier<TransactionChanges>> findBuildStep(long layoutId, BuildOrder order, int threadCount) {
+    /** Returns the task that indexes the next files of {@code work} on {@code threadCount} threads, or empty if the index {@code layoutId} covers them. */
+    public Optional<Supplier<TransactionChanges>> findBuildStep(
+            long layoutId, BuildOrder order, int threadCount, WorkShare work) {
         StoredIndex index = findMaintainedIndex(layoutId).orElse(null);
         if (index == null) {
             return Optional.empty();
         } else if (index.isOutdated()) {
-            return Optional.of(() -> createCommit(createClearingEdit(index)));
+            return work.isAssignedNode()
+                    ? Optional.of(() -> createCommit(createClearingEdit(index)))
+                    : Optional.empty();
         }
-        List<TableSegment> files = listFilesToCover(getTable(), index);
+        List<TableSegment> files = listFilesToCover(getTable(), index).stream()
+                .filter(file -> work.hasUnit(file.getFirstRowId()
+                        / (STRIPE_FILE_COUNT * state.getStorage().getOptions().fileRowCount())))
+                .toList();
         int fileCount = Math.min(files.size(), Math.max(MAX_STEP_FILE_COUNT, 2 * threadCount));
         int firstIndex = order == BuildOrder.OLDEST_FIRST ? 0 : files.size() - fileCount;
         List<TableSegment> sources = files.subList(firstIndex, firstIndex + fileCount);

@@ -1,8 +1,11 @@
 package io.wharf.table.index;
 
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.merge.MergeShares;
+import io.wharf.table.merge.MergeStep;
+import io.wharf.table.merge.WorkShare;
+import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.IndexPart;
-import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.run.EntryCursor;
 import io.wharf.table.run.KeySpan;
 import io.wharf.table.state.DatabaseState;
@@ -10,10 +13,12 @@ import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.write.Changes;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The merges of the runs of one index in one state. Any number of them can run at once, on any nodes. */
@@ -26,15 +31,11 @@ public final class IndexMerges {
      */
     public record Merge(List<Long> runIds, long entryCount, boolean isStarted) {}
 
-    /** The next commit of a merge. {@code writer} uploads its parts, on up to the given number of threads. */
-    public record Step(int maxThreadCount, IntFunction<TransactionChanges> writer) {}
-
     /** A run with this share of entries of deleted rows is rewritten. That costs at most four entries for each one that it drops. */
     private static final double MAX_DEAD_FRACTION = 0.25;
 
     private static final double NEGLIGIBLE_DEAD_FRACTION = 0.02;
     private static final int LARGE_MERGE_FILE_COUNT = 4;
-    private static final int MAX_THREAD_COUNT = 64;
     private static final int SAMPLED_PART_COUNT = 8;
     private static final int ENTRIES_PER_SAMPLE = 128;
 
@@ -59,34 +60,63 @@ public final class IndexMerges {
                 .toList();
     }
 
-    /** Returns empty if another node has finished {@code merge}, or has taken one of its runs for another. */
-    public Optional<Step> findStep(Merge merge) {
+    /**
+     * Returns the next step of {@code work}'s node. Returns empty if {@code merge} has ended, or if another has taken one of its runs.
+     *
+     * @param liveRows serves all steps of {@code merge}
+     */
+    public Optional<MergeStep> findStep(Merge merge, WorkShare work, LiveRowFilter liveRows) {
         Set<Long> runIds = Set.copyOf(merge.runIds());
         for (RunMerge unfinished : MergePolicy.listUnfinishedMerges(index)) {
             if (unfinished.listRunIds().stream().anyMatch(runIds::contains)) {
-                return runIds.containsAll(unfinished.listRunIds())
-                        ? Optional.of(createStep(unfinished))
+                return unfinished.inputs().stream().allMatch(input -> runIds.contains(input.getId()))
+                        ? Optional.of(createStep(unfinished, work, liveRows))
                         : Optional.empty();
             }
         }
-        List<IndexRun> inputs = merge.runIds().stream()
-                .map(index::findRun)
-                .filter(Objects::nonNull)
-                .toList();
-        return inputs.size() == runIds.size() ? Optional.of(createStep(new RunMerge(inputs, null))) : Optional.empty();
+        Map<Long, IndexRun> runsById = index.mapRunsById();
+        return merge.isStarted() || !runsById.keySet().containsAll(runIds)
+                ? Optional.empty()
+                : Optional.of(createStep(
+                        new RunMerge(merge.runIds().stream().map(runsById::get).toList(), null), work, liveRows));
     }
 
-    private Step createStep(RunMerge merge) {
-        RunWriter writer = new RunWriter(state.getUploadScope(), index.layout(), _ -> {});
-        return new Step(
-                merge.divideKeys(MAX_THREAD_COUNT).size(),
-                threadCount -> Changes.startMaintenance(state, tableId)
-                        .addIndexEdits(merge.writeStep(writer, isWorthPurging(merge) ? tree : null, threadCount)
+    /** Returns whether all nodes of the group take part in {@code merge}. */
+    public boolean isDivided(Merge merge) {
+        return merge.isStarted() && state.getStorage().isMergeDivisible(merge.entryCount());
+    }
+
+    private MergeStep createStep(RunMerge merge, WorkShare work, LiveRowFilter liveRows) {
+        boolean isDivided =
+                merge.getShares().countShares(work) > 1 && state.getStorage().isMergeDivisible(merge.countAllEntries());
+        Optional<Function<RunMerge.Writer, IndexEdit.Builder>> writeEdit;
+        if (!isDivided) {
+            writeEdit = Optional.of(writer -> merge.writeStep(writer, MergeShares.TASKS_PER_SHARE));
+        } else if (merge.output() == null) {
+            writeEdit = Optional.of(writer -> merge.writeStep(writer, MergeShares.FIRST_STEP_TASK_COUNT));
+        } else {
+            writeEdit =
+                    merge.getShares().findMissingShare(work).map(share -> writer -> merge.writeShare(writer, share));
+        }
+        return new MergeStep(
+                merge.countEntries(),
+                merge.inputs().size(),
+                writeEdit.map(write -> executor -> Changes.startMaintenance(state, tableId)
+                        .addIndexEdits(write.apply(createWriter(merge, liveRows, executor))
                                 .setTableId(tableId))
-                        .build());
+                        .build()));
     }
 
-    /** The test of each entry's row takes nearly half of a merge's time, so a large merge omits it while the index has few deleted rows. */
+    private RunMerge.Writer createWriter(RunMerge merge, LiveRowFilter liveRows, Executor executor) {
+        return new RunMerge.Writer(
+                new RunWriter(state.getUploadScope(), index.layout(), _ -> {}),
+                isWorthPurging(merge)
+                        ? entries -> liveRows.filterEntries(state, tableId, entries)
+                        : UnaryOperator.identity(),
+                executor);
+    }
+
+    /** The test of the entries' rows reads the masks of their files, so a large merge omits it while the index has few deleted rows. */
     private boolean isWorthPurging(RunMerge merge) {
         return merge.inputs().size() == 1
                 || merge.countAllEntries()
@@ -100,16 +130,14 @@ public final class IndexMerges {
     }
 
     private long estimateDeadEntryCount() {
-        return index.countEntries()
-                - countLiveRows(tree.listSegments())
-                + countLiveRows(index.listUncoveredSegments(tree));
+        return index.countEntries() - tree.getLiveRowCount() + countLiveRows(index.listUncoveredSegments(tree));
     }
 
     private static long countLiveRows(List<TableSegment> segments) {
         return segments.stream().mapToLong(TableSegment::getLiveRowCount).sum();
     }
 
-    /** Returns the ids of the runs in which the entries of deleted rows cluster. It visits all segments, and reads a few leaves of each run that is small enough for that. */
+    /** Returns the ids of the runs in which the entries of deleted rows cluster. It reads a few leaves of each run that is small enough for that. */
     public Set<Long> sampleStaleRuns() {
         long deadEntryCount = estimateDeadEntryCount();
         return index.runs().stream()

@@ -1,7 +1,8 @@
 package io.wharf.table.index;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
+import io.wharf.table.merge.MergeShares;
+import io.wharf.table.proto.IndexMergeShare;
 import io.wharf.table.proto.IndexPart;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
@@ -13,18 +14,17 @@ import java.util.stream.Stream;
 
 /** A sorted run: parts whose entries ascend from each to the next. Immutable; compared by identity. */
 public final class IndexRun {
-    private static final Comparator<IndexPart> LAST_ENTRY_ORDER = Comparator.comparing(
-                    IndexPart::getLastKey, ByteString.unsignedLexicographicalComparator())
-            .thenComparingLong(part -> part.getLastRowId() + part.getRowIdOffset());
-
     private final long id;
     private final int firstPartNumber;
     private final List<RunPart> parts;
     private final List<Long> inputRunIds;
+    private final List<IndexMergeShare> shares;
     private final long entryCount;
     private final long heapBytes;
 
-    private IndexRun(long id, int firstPartNumber, List<RunPart> parts, List<Long> inputRunIds) {
+    private IndexRun(
+            long id, int firstPartNumber, List<RunPart> parts, List<Long> inputRunIds, List<IndexMergeShare> shares) {
+        this.shares = shares;
         this.id = id;
         this.firstPartNumber = firstPartNumber;
         this.parts = List.copyOf(parts);
@@ -45,10 +45,19 @@ public final class IndexRun {
                                 .setRowIdOffset(part.getRowIdOffset() + rowIdOffset)
                                 .build()))
                         .toList(),
-                stored.getInputRunIdsList());
+                stored.getInputRunIdsList(),
+                stored.getSharesList().stream().map(IndexRun::detachShare).toList());
     }
 
-    /** Encodes the run without the parts before {@code firstPartIndex}. */
+    /** The parsed keys would keep their whole log entry in the heap. */
+    private static IndexMergeShare detachShare(IndexMergeShare share) {
+        return share.toBuilder()
+                .clearParts()
+                .addAllParts(Lists.transform(share.getPartsList(), part -> new RunPart(part).getDescriptor()))
+                .build();
+    }
+
+    /** Encodes the run without its staged shares, and without the parts before {@code firstPartIndex}. */
     IndexRunRecord.Builder encodeRun(int firstPartIndex) {
         return IndexRunRecord.newBuilder()
                 .setId(id)
@@ -78,6 +87,27 @@ public final class IndexRun {
         return inputRunIds;
     }
 
+    /** Returns the staged shares of the next step of that merge. */
+    List<IndexMergeShare> getShares() {
+        return shares;
+    }
+
+    MergeShares getShareHeaders() {
+        return new MergeShares(Lists.transform(shares, IndexMergeShare::getHeader));
+    }
+
+    IndexRun addShares(List<IndexMergeShare> added) {
+        return new IndexRun(
+                id,
+                firstPartNumber,
+                parts,
+                inputRunIds,
+                Stream.concat(shares.stream(), added.stream())
+                        .sorted(Comparator.comparingInt(
+                                share -> share.getHeader().getNumber()))
+                        .toList());
+    }
+
     long getHeapBytes() {
         return heapBytes;
     }
@@ -87,22 +117,28 @@ public final class IndexRun {
     }
 
     public List<ObjectReference> listObjects() {
-        return Lists.transform(parts, part -> part.getDescriptor().getObject());
+        return Stream.concat(
+                        parts.stream().map(RunPart::getDescriptor),
+                        shares.stream().flatMap(share -> share.getPartsList().stream()))
+                .map(IndexPart::getObject)
+                .toList();
     }
 
     IndexRun removeFirstParts(int partCount) {
         return partCount == 0
                 ? this
-                : new IndexRun(id, firstPartNumber + partCount, parts.subList(partCount, parts.size()), inputRunIds);
+                : new IndexRun(
+                        id, firstPartNumber + partCount, parts.subList(partCount, parts.size()), inputRunIds, shares);
     }
 
-    /** Returns this run followed by the parts of {@code continuation}, with the inputs of that. */
+    /** Returns this run followed by the parts of {@code continuation}, with the inputs of that. The staged shares are discarded. */
     IndexRun appendRun(IndexRun continuation) {
         return new IndexRun(
                 id,
                 firstPartNumber,
                 Stream.concat(parts.stream(), continuation.parts.stream()).toList(),
-                continuation.inputRunIds);
+                continuation.inputRunIds,
+                List.of());
     }
 
     /** Returns the index of the first part that does not end before {@code span}. */
@@ -115,9 +151,10 @@ public final class IndexRun {
         return countLeadingParts(part -> !part.startsAfter(span));
     }
 
-    /** Returns the number of parts that have no entry after the last one of {@code other}. */
-    int countPartsUpTo(IndexPart other) {
-        return countLeadingParts(part -> LAST_ENTRY_ORDER.compare(part.getDescriptor(), other) <= 0);
+    /** Returns the number of parts that have no entry after {@code position}. */
+    int countPartsBefore(EntryPosition position) {
+        return countLeadingParts(
+                part -> EntryPosition.createAfter(part.getDescriptor()).compareTo(position) <= 0);
     }
 
     private int countLeadingParts(Predicate<RunPart> isLeading) {

@@ -3,7 +3,6 @@ package io.wharf.table.index;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,10 @@ import java.util.Set;
 
 /** Chooses the runs of an index to merge next. See journal/stored-indexes.md and journal/parallel-maintenance.md. */
 final class MergePolicy {
-    static final int MAX_INPUT_COUNT = 64;
+    static final int MAX_INPUT_COUNT = 512;
+
+    /** A merge of this many runs waits for no further ones. */
+    private static final int URGENT_INPUT_COUNT = 128;
 
     /** A merge must at least triple its largest input, which bounds how often an entry is rewritten. */
     private static final int MIN_GROWTH_FACTOR = 3;
@@ -27,7 +29,7 @@ final class MergePolicy {
      * smallest is first, so that a large one does not let small runs accumulate.
      *
      * @param staleRunIds the runs with so many entries of deleted rows that each is worth a rewrite
-     * @param expectsRuns whether a build is adding runs, for which a merge of fewer than the maximum waits
+     * @param expectsRuns whether a build is adding runs, for which a merge of few runs waits
      */
     static List<RunMerge> chooseMerges(
             StoredIndex index,
@@ -58,8 +60,8 @@ final class MergePolicy {
             List<IndexRun> candidates = freeRuns.subList(0, Math.min(freeRuns.size(), MAX_INPUT_COUNT));
             RunMerge merge = new RunMerge(
                     candidates.subList(0, purges ? candidates.size() : countMergeableRuns(candidates)), null);
-            boolean isFull = candidates.size() == MAX_INPUT_COUNT;
-            if (merge.inputs().isEmpty() || (!isFull && (expectsRuns || awaitsLargeInput(merge, pendingSizes)))) {
+            boolean isUrgent = merge.inputs().size() >= URGENT_INPUT_COUNT;
+            if (merge.inputs().isEmpty() || (!isUrgent && (expectsRuns || awaitsLargeInput(merge, pendingSizes)))) {
                 break;
             }
             merges.add(merge);
@@ -76,8 +78,7 @@ final class MergePolicy {
     }
 
     static List<RunMerge> listUnfinishedMerges(StoredIndex index) {
-        Map<Long, IndexRun> runsById = new HashMap<>();
-        index.runs().forEach(run -> runsById.put(run.getId(), run));
+        Map<Long, IndexRun> runsById = index.mapRunsById();
         return index.runs().stream()
                 .filter(run -> !run.getInputRunIds().isEmpty())
                 .map(output -> new RunMerge(

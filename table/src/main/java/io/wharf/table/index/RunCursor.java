@@ -1,6 +1,7 @@
 package io.wharf.table.index;
 
 import io.wharf.common.Cancellation;
+import io.wharf.common.memory.MemoryPool;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.page.PageBatch;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +26,20 @@ import org.jspecify.annotations.Nullable;
 final class RunCursor extends EntryCursor {
     private static final int MAX_READ_BYTES = 256 << 10;
 
-    /** Bounds the leaves that the cursors of one pass hold together. */
-    private static final int MAX_PASS_BYTES = 16 << 20;
+    /** Bounds the leaves that the cursors of one pass hold together. They read as many again ahead. */
+    private static final long MAX_PASS_BYTES = Math.min(32 << 20, MemoryPool.HEAP.getHeapBytes() / 128);
+
+    private static final int MIN_PASS_READ_BYTES = 8 << 10;
+    private static final int MAX_PASS_READ_COUNT = 32;
 
     private final TableStorage storage;
     private final IndexRun run;
     private final KeySpan span;
     private final boolean descending;
-    private final boolean isSequential;
+
+    /** Limits the concurrent reads of a pass. Null in a query. */
+    private final @Nullable Semaphore passReads;
+
     private final int maxReadBytes;
     private final Queue<LeafCursor> fetchedLeaves = new ArrayDeque<>();
     private int remainingPartCount;
@@ -44,35 +53,42 @@ final class RunCursor extends EntryCursor {
     private int readBytes;
     private @Nullable EntryCursor leaf;
 
+    /** The next leaves of a pass. Until they arrive, only the thread that reads them uses the fields that locate them. */
+    private @Nullable CompletableFuture<List<LeafCursor>> readAhead;
+
     private RunCursor(
             TableStorage storage,
             IndexRun run,
             KeySpan span,
             boolean descending,
-            boolean isSequential,
+            @Nullable Semaphore passReads,
             int maxReadBytes) {
         this.maxReadBytes = maxReadBytes;
         this.storage = storage;
         this.run = run;
         this.span = span;
         this.descending = descending;
-        this.isSequential = isSequential;
+        this.passReads = passReads;
         remainingPartCount = run.findEndPart(span) - run.findFirstPart(span);
         partIndex = descending ? run.findEndPart(span) : run.findFirstPart(span) - 1;
-        readBytes = isSequential ? maxReadBytes : 1;
+        readBytes = passReads != null ? maxReadBytes : 1;
     }
 
     /** Opens a cursor for a query, which is likely to stop early. */
     static RunCursor openForQuery(TableStorage storage, IndexRun run, KeySpan span, boolean descending) {
-        return new RunCursor(storage, run, span, descending, false, MAX_READ_BYTES);
+        return new RunCursor(storage, run, span, descending, null, MAX_READ_BYTES);
     }
 
-    /** Opens ascending cursors for one pass, which bypasses the cache. */
-    static List<RunCursor> openForPass(TableStorage storage, List<IndexRun> runs, KeySpan span) {
-        return runs.stream()
-                .map(run -> new RunCursor(
-                        storage, run, span, false, true, Math.min(MAX_PASS_BYTES / runs.size(), MAX_READ_BYTES)))
+    /** Merges the entries of {@code runs} in {@code span} in one ascending pass, which reads ahead and bypasses the cache. */
+    static MergingCursor mergeForPass(TableStorage storage, List<IndexRun> runs, KeySpan span) {
+        int readBytes = Math.clamp(MAX_PASS_BYTES / Math.max(1, runs.size()), MIN_PASS_READ_BYTES, MAX_READ_BYTES);
+        Semaphore reads = new Semaphore(MAX_PASS_READ_COUNT);
+        List<RunCursor> cursors = runs.stream()
+                .map(run -> new RunCursor(storage, run, span, false, reads, readBytes))
                 .toList();
+        cursors.forEach(RunCursor::startReadAhead);
+        return new MergingCursor(
+                cursors.stream().filter(RunCursor::advanceEntry).toList(), false);
     }
 
     /** Moves {@code cursors} to their first entries in parallel, and merges them. */
@@ -82,9 +98,7 @@ final class RunCursor extends EntryCursor {
         List<Supplier<Boolean>> starts = cursors.stream().map(cursor -> cursor.startCursor(pages)).toList().stream()
                 .map(Supplier::get)
                 .toList();
-        List<Boolean> hasEntry = cursors.stream().anyMatch(cursor -> cursor.isSequential)
-                ? storage.getIndexReaders().mapInParallel(starts, Supplier::get)
-                : starts.stream().map(Supplier::get).toList();
+        List<Boolean> hasEntry = starts.stream().map(Supplier::get).toList();
         return new MergingCursor(
                 IntStream.range(0, cursors.size())
                         .filter(hasEntry::get)
@@ -118,10 +132,11 @@ final class RunCursor extends EntryCursor {
     }
 
     private @Nullable EntryCursor openNextLeaf() {
-        if (fetchedLeaves.isEmpty()
-                && (remainingLeafCount > 0 || remainingSectionCount > 0 || remainingPartCount > 0)) {
-            fetchedLeaves.addAll(
-                    startFetch(new PageBatch(storage.getPageReader())).get().get());
+        if (fetchedLeaves.isEmpty() && readAhead != null) {
+            fetchedLeaves.addAll(Cancellation.awaitCancellably(readAhead));
+            startReadAhead();
+        } else if (fetchedLeaves.isEmpty() && hasUnfetchedLeaves()) {
+            fetchedLeaves.addAll(fetchLeaves());
         }
         LeafCursor next = fetchedLeaves.poll();
         if (next == null) {
@@ -136,6 +151,27 @@ final class RunCursor extends EntryCursor {
             entries.addEntry(next);
         }
         return entries.reverseEntries();
+    }
+
+    private boolean hasUnfetchedLeaves() {
+        return remainingLeafCount > 0 || remainingSectionCount > 0 || remainingPartCount > 0;
+    }
+
+    private List<LeafCursor> fetchLeaves() {
+        return startFetch(new PageBatch(storage.getPageReader())).get().get();
+    }
+
+    private void startReadAhead() {
+        Semaphore reads = Objects.requireNonNull(passReads);
+        Supplier<List<LeafCursor>> read = () -> {
+            reads.acquireUninterruptibly();
+            try {
+                return fetchLeaves();
+            } finally {
+                reads.release();
+            }
+        };
+        readAhead = hasUnfetchedLeaves() ? CompletableFuture.supplyAsync(read, Thread::startVirtualThread) : null;
     }
 
     /** Starts to read the next directory if necessary. Returns the wait for that, which starts to read leaves and returns the wait for those. */
@@ -174,6 +210,8 @@ final class RunCursor extends EntryCursor {
         }
         readBytes = Math.min(Math.max(readBytes, 2 * sizeBytes), maxReadBytes);
         RunPart part = run.getParts().get(partIndex);
-        return isSequential ? () -> part.readLeavesOnce(storage, ranges) : part.startLeafRead(storage, pages, ranges);
+        return passReads != null
+                ? () -> part.readLeavesOnce(storage, ranges)
+                : part.startLeafRead(storage, pages, ranges);
     }
 }

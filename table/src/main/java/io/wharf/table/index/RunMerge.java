@@ -1,122 +1,157 @@
 package io.wharf.table.index;
 
-import io.wharf.common.Cancellation;
-import io.wharf.table.TableSnapshot;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.wharf.table.TableStorage;
+import io.wharf.table.WorkerPool;
+import io.wharf.table.merge.MergeShares;
 import io.wharf.table.proto.IndexEdit;
+import io.wharf.table.proto.IndexMergeShare;
 import io.wharf.table.proto.IndexPart;
 import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.IndexRunRecord;
+import io.wharf.table.proto.MergeShareHeader;
 import io.wharf.table.run.EntryCursor;
-import io.wharf.table.run.KeySpan;
-import io.wharf.table.state.SegmentTree;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One step of a merge: it moves a bounded number of the first entries of {@code inputs} to the end of an output run, without those of
- * deleted rows. Each step is a commit, so a merge of any size survives restarts and needs little additional storage. Several threads
- * can write consecutive ranges of keys.
+ * One step of a merge: it moves a bounded number of the first entries of {@code inputs} to the end of an output run. Each step is a
+ * commit, so a merge of any size survives restarts and needs little additional storage. Its tasks write consecutive ranges of entries.
  *
  * @param output the run that earlier steps have written, or null
  */
 record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
-    /** A range with an end holds the entries of this many whole parts, and of up to two more of each input. */
-    private static final int MIN_WHOLE_PART_COUNT = 3;
-
-    private static final int OPEN_RANGE_PART_COUNT = 8;
-
-    private record WrittenRange(List<IndexPart> parts, boolean hasMoreEntries) {}
-
-    /** Uploads the parts of the step, on up to {@code threadCount} threads. {@code tree} has the segments of the version of the runs; without it, the entries of deleted rows stay. */
-    IndexEdit.Builder writeStep(RunWriter writer, @Nullable SegmentTree tree, int threadCount) {
-        List<KeySpan> ranges = divideKeys(threadCount);
-        List<CompletableFuture<WrittenRange>> closedRanges = ranges.subList(0, ranges.size() - 1).stream()
-                .map(range -> CompletableFuture.supplyAsync(
-                        () -> writeRange(writer, tree, range, Integer.MAX_VALUE),
-                        Thread.ofPlatform().name("index-merge").daemon()::start))
-                .toList();
-        // The last range has no end, so the step ends after a number of its parts.
-        WrittenRange lastRange = writeRange(writer, tree, ranges.getLast(), OPEN_RANGE_PART_COUNT);
-        IndexRunRecord.Builder continuation = output == null
-                ? RunWriter.startRun()
-                : IndexRunRecord.newBuilder().setId(output.getId()).setFirstPartNumber(output.getEndPartNumber());
-        closedRanges.forEach(range -> continuation.addAllParts(Cancellation.awaitCancellably(range).parts));
-        continuation.addAllParts(lastRange.parts);
-        IndexEdit.Builder edit = IndexEdit.newBuilder();
-        for (IndexRun input : inputs) {
-            int consumedPartCount = lastRange.hasMoreEntries
-                    ? input.countPartsUpTo(lastRange.parts.getLast())
-                    : input.getParts().size();
-            edit.addMergeInputsBuilder()
-                    .setRunId(input.getId())
-                    .setFirstPartNumber(input.getFirstPartNumber())
-                    .setConsumedPartCount(consumedPartCount);
-            if (consumedPartCount < input.getParts().size()) {
-                continuation.addInputRunIds(input.getId());
-            }
-        }
-        return edit.setAdditions(
-                IndexRecord.newBuilder().setLayoutId(writer.layout().getId()).addRuns(continuation));
-    }
-
-    private IndexPart getLastWrittenPart() {
-        return output == null
-                ? IndexPart.getDefaultInstance()
-                : output.getParts().getLast().getDescriptor();
-    }
+    /** The entries of a task, in data files. */
+    private static final long TASK_FILE_COUNT = 4;
 
     /**
-     * Returns up to {@code maxCount} consecutive ranges that cover the remaining keys. A range ends with an input part, once it holds
-     * enough whole parts. Parts that only reach into it do not count, because those of uniform keys all end at nearly the same keys.
+     * How a step writes its parts.
+     *
+     * @param purge removes entries of deleted rows
      */
-    List<KeySpan> divideKeys(int maxCount) {
-        List<KeySpan> ranges = new ArrayList<>();
-        byte[] start = getLastWrittenPart().getLastKey().toByteArray();
-        List<IndexPart> parts = inputs.stream()
-                .flatMap(input -> input.getParts().stream())
-                .map(RunPart::getDescriptor)
-                .sorted(Comparator.comparing(part -> part.getLastKey().toByteArray(), Arrays::compareUnsigned))
-                .toList();
-        long minEntryCount = MIN_WHOLE_PART_COUNT
-                * parts.stream().mapToLong(IndexPart::getEntryCount).max().orElse(0);
-        long wholeEntryCount = 0;
-        // The last parts are left to the open range, which would otherwise be nearly empty.
-        for (int index = 0; index < parts.size() - inputs.size() && ranges.size() < maxCount - 1; index++) {
-            IndexPart part = parts.get(index);
-            byte[] lastKey = part.getLastKey().toByteArray();
-            if (Arrays.compareUnsigned(part.getFirstKey().toByteArray(), start) >= 0) {
-                wholeEntryCount += part.getEntryCount();
-            }
-            if (wholeEntryCount >= minEntryCount && Arrays.compareUnsigned(lastKey, start) > 0) {
-                ranges.add(new KeySpan(start, lastKey));
-                start = lastKey;
-                wholeEntryCount = 0;
-            }
-        }
-        ranges.add(new KeySpan(start, KeySpan.ALL.end()));
-        return ranges;
+    record Writer(RunWriter runWriter, UnaryOperator<EntryCursor> purge, Executor executor) {}
+
+    /** Returns the ranges of up to {@code maxTaskCount} tasks. */
+    List<EntryRange> planTasks(TableStorage storage, int maxTaskCount) {
+        return RangeSplitter.splitRuns(
+                storage,
+                inputs,
+                output == null
+                        ? EntryPosition.START
+                        : EntryPosition.createAfter(output.getParts().getLast().getDescriptor()),
+                TASK_FILE_COUNT * storage.getOptions().fileRowCount(),
+                maxTaskCount);
     }
 
-    private WrittenRange writeRange(RunWriter writer, @Nullable SegmentTree tree, KeySpan range, int maxPartCount) {
-        TableStorage storage = writer.scope().storage();
-        IndexPart lastPart = getLastWrittenPart();
-        byte[] lastKey = lastPart.getLastKey().toByteArray();
-        long lastRowId = lastPart.getLastRowId() + lastPart.getRowIdOffset();
-        EntryCursor entries = RunCursor.mergeCursors(storage, RunCursor.openForPass(storage, inputs, range), false)
-                .filterEntries(entry -> entry.getRowId() > lastRowId || entry.compareKey(lastKey) > 0);
-        if (tree != null) {
-            entries = PrefetchingCursor.prefetchLiveness(entries, tree)
-                    .filterEntries(entry -> tree.findLiveAddress(entry.getRowId()) != TableSnapshot.ABSENT);
+    /** Uploads the parts of a whole step. */
+    IndexEdit.Builder writeStep(Writer writer, int maxTaskCount) {
+        List<EntryRange> tasks = planTasks(writer.runWriter.scope().storage(), maxTaskCount);
+        List<IndexPart> parts = writeParts(writer, tasks, tasks.getLast());
+        List<IndexEdit.MergeInput> consumed = describeInputs(findEnd(tasks.getLast(), parts));
+        IndexRunRecord.Builder continuation = startContinuation().addAllParts(parts);
+        for (int index = 0; index < inputs.size(); index++) {
+            if (consumed.get(index).getConsumedPartCount()
+                    < inputs.get(index).getParts().size()) {
+                continuation.addInputRunIds(inputs.get(index).getId());
+            }
         }
-        IndexRunRecord.Builder run = IndexRunRecord.newBuilder();
-        boolean hasMoreEntries = writer.writeParts(entries, countAllEntries(), maxPartCount, run);
-        return new WrittenRange(run.getPartsList(), hasMoreEntries);
+        return createEdit(writer, continuation, consumed);
+    }
+
+    /** Uploads the parts of one share of a step. If the staged shares have another plan, it writes a whole step, which discards them. */
+    IndexEdit.Builder writeShare(Writer writer, MergeShareHeader share) {
+        List<EntryRange> tasks =
+                planTasks(writer.runWriter.scope().storage(), share.getCount() * MergeShares.TASKS_PER_SHARE);
+        MergeShareHeader header = share.toBuilder().setPlanId(hashTasks(tasks)).build();
+        if (!getShares().acceptsShare(header)) {
+            return writeStep(writer, MergeShares.TASKS_PER_SHARE);
+        }
+        List<IndexPart> parts = writeParts(writer, MergeShares.selectTasks(tasks, header), tasks.getLast());
+        IndexMergeShare.Builder result =
+                IndexMergeShare.newBuilder().setHeader(header).addAllParts(parts);
+        if (header.getNumber() == header.getCount() - 1) {
+            result.addAllMergeInputs(describeInputs(findEnd(tasks.getLast(), parts)));
+        }
+        return createEdit(writer, startContinuation().addShares(result), describeInputs(EntryPosition.START));
+    }
+
+    MergeShares getShares() {
+        return output == null ? new MergeShares(List.of()) : output.getShareHeaders();
+    }
+
+    private static long hashTasks(List<EntryRange> tasks) {
+        Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+        tasks.forEach(task -> hasher.putInt(task.end().key().length)
+                .putBytes(task.end().key())
+                .putLong(task.end().rowId()));
+        return hasher.hash().asLong();
+    }
+
+    /** The next step starts after the output's last entry. So {@code lastTask} also writes the first entry after its range, which ensures progress. */
+    private List<IndexPart> writeParts(Writer writer, List<EntryRange> tasks, EntryRange lastTask) {
+        return WorkerPool.concatInParallel(writer.executor, tasks, task -> {
+            boolean isLast = task.end().compareTo(lastTask.end()) == 0;
+            EntryCursor entries =
+                    writer.purge.apply(task.openCursor(writer.runWriter.scope().storage(), inputs, isLast));
+            IndexRunRecord.Builder run = IndexRunRecord.newBuilder();
+            writer.runWriter.writeParts(
+                    isLast ? stopAfterFirstEntry(entries, task.end()) : entries,
+                    countAllEntries(),
+                    Integer.MAX_VALUE,
+                    run);
+            return run.getPartsList();
+        });
+    }
+
+    private static EntryCursor stopAfterFirstEntry(EntryCursor source, EntryPosition position) {
+        return new EntryCursor() {
+            private boolean hasPassedPosition;
+
+            @Override
+            public boolean advanceEntry() {
+                if (hasPassedPosition || !source.advanceEntry()) {
+                    return false;
+                }
+                shareEntry(source);
+                hasPassedPosition = position.precedesEntry(source);
+                return true;
+            }
+        };
+    }
+
+    /** Returns the position up to which {@code parts}, which end with those of {@code lastTask}, have merged the inputs. */
+    private static EntryPosition findEnd(EntryRange lastTask, List<IndexPart> parts) {
+        EntryPosition end = parts.isEmpty() ? EntryPosition.START : EntryPosition.createAfter(parts.getLast());
+        return end.compareTo(lastTask.end()) > 0 ? end : EntryPosition.END;
+    }
+
+    private List<IndexEdit.MergeInput> describeInputs(EntryPosition end) {
+        return inputs.stream()
+                .map(input -> IndexEdit.MergeInput.newBuilder()
+                        .setRunId(input.getId())
+                        .setFirstPartNumber(input.getFirstPartNumber())
+                        .setConsumedPartCount(input.countPartsBefore(end))
+                        .build())
+                .toList();
+    }
+
+    private IndexRunRecord.Builder startContinuation() {
+        return output == null
+                ? RunWriter.startRun()
+                : IndexRunRecord.newBuilder().setId(output.getId()).setFirstPartNumber(output.getEndPartNumber());
+    }
+
+    private static IndexEdit.Builder createEdit(
+            Writer writer, IndexRunRecord.Builder continuation, List<IndexEdit.MergeInput> consumed) {
+        return IndexEdit.newBuilder()
+                .addAllMergeInputs(consumed)
+                .setAdditions(IndexRecord.newBuilder()
+                        .setLayoutId(writer.runWriter.layout().getId())
+                        .addRuns(continuation));
     }
 
     /** Returns the number of entries that remain to be merged. */

@@ -176,6 +176,10 @@ final class RunPart {
                 ? PartDirectory.parseDirectory(descriptor.getPages().getRoot().asReadOnlyByteBuffer())
                 : null;
 
+        List<byte[]> listSeparators() {
+            return root == null ? List.of(new byte[0]) : root.listSeparators();
+        }
+
         int findFirstSection(KeySpan span) {
             return root == null ? 0 : root.findFirstChild(span);
         }

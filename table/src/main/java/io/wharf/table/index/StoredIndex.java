@@ -12,7 +12,9 @@ import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -83,6 +85,13 @@ public record StoredIndex(
     @Nullable
     IndexRun findRun(long runId) {
         return runs.stream().filter(run -> run.getId() == runId).findFirst().orElse(null);
+    }
+
+    /** Returns a new map, in the order of the runs. */
+    Map<Long, IndexRun> mapRunsById() {
+        Map<Long, IndexRun> runsById = new LinkedHashMap<>();
+        runs.forEach(run -> runsById.put(run.getId(), run));
+        return runsById;
     }
 
     public long countEntries() {

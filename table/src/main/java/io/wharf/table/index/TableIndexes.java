@@ -180,7 +180,9 @@ public record TableIndexes(
     public static List<ObjectReference> listObjects(List<IndexRecord> contents) {
         return contents.stream()
                 .flatMap(content -> content.getRunsList().stream())
-                .flatMap(run -> run.getPartsList().stream())
+                .flatMap(run -> Stream.concat(
+                        run.getPartsList().stream(),
+                        run.getSharesList().stream().flatMap(share -> share.getPartsList().stream())))
                 .map(IndexPart::getObject)
                 .toList();
     }

@@ -134,8 +134,7 @@ public record UniqueSearch(
 
     /** The same for the live rows of {@code newRuns}, which are also compared with each other. It reads each run once, in order. */
     public Optional<Violation> findViolation(List<IndexRun> newRuns) {
-        EntryCursor entries =
-                RunCursor.mergeCursors(storage, RunCursor.openForPass(storage, newRuns, KeySpan.ALL), false);
+        EntryCursor entries = RunCursor.mergeForPass(storage, newRuns, KeySpan.ALL);
         KeyProbes probes = new KeyProbes(layout);
         byte[] previousKey = {};
         long previousAddress = TableSnapshot.ABSENT;

@@ -7,6 +7,7 @@ import io.wharf.table.encoding.FormatVersions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -97,6 +98,16 @@ public final class PartDirectory {
             }
         }
         return low;
+    }
+
+    /** Returns for each child a string from the last key before it to its first key. That of the first is empty. */
+    public List<byte[]> listSeparators() {
+        List<byte[]> separators = new ArrayList<>(List.of(new byte[0]));
+        for (int index = 0; index < separatorBounds.size(); index += 2) {
+            separators.add(
+                    Arrays.copyOfRange(content, separatorBounds.getInt(index), separatorBounds.getInt(index + 1)));
+        }
+        return separators;
     }
 
     public int getChildCount() {

@@ -44,6 +44,15 @@ public final class RunMergePolicy {
             ids.add(outputId);
             return ids;
         }
+
+        /** Returns the number of entries that the inputs and the output have among {@code runs}. */
+        public long countEntries(List<ProjectionRunRecord> runs) {
+            Set<Long> ids = getRunIds();
+            return runs.stream()
+                    .filter(run -> ids.contains(run.getId()))
+                    .mapToLong(RunRecords::countEntries)
+                    .sum();
+        }
     }
 
     private RunMergePolicy() {}
@@ -54,19 +63,13 @@ public final class RunMergePolicy {
      * @param busyRunIds the {@link Merge#getRunIds runs} of the merges that have a step in progress
      */
     public static Optional<Merge> chooseMerge(List<ProjectionRunRecord> runs, Set<Long> busyRunIds) {
-        Set<Long> existingIds = new HashSet<>();
-        runs.forEach(run -> existingIds.add(run.getId()));
         Set<Long> excludedIds = new HashSet<>(busyRunIds);
         List<Merge> unfinishedMerges = new ArrayList<>();
-        for (ProjectionRunRecord run : sortBySize(runs)) {
-            Merge merge = new Merge(
-                    run.getInputIdsList().stream().filter(existingIds::contains).toList(), run.getId());
-            if (!merge.inputIds.isEmpty() && merge.getRunIds().stream().noneMatch(excludedIds::contains)) {
+        for (Merge merge : listUnfinishedMerges(runs)) {
+            if (merge.getRunIds().stream().noneMatch(excludedIds::contains)) {
                 unfinishedMerges.add(merge);
             }
-            if (!merge.inputIds.isEmpty()) {
-                excludedIds.addAll(merge.getRunIds());
-            }
+            excludedIds.addAll(merge.getRunIds());
         }
         List<ProjectionRunRecord> idleRuns = sortBySize(
                 runs.stream().filter(run -> !excludedIds.contains(run.getId())).toList());
@@ -90,6 +93,22 @@ public final class RunMergePolicy {
                         .filter(run -> estimateExpiredShare(run) > MAX_EXPIRED_SHARE)
                         .findFirst()
                         .map(run -> Merge.create(List.of(run.getId()))));
+    }
+
+    /** Returns the merges that have an output and an input among {@code runs}, the one with the smallest output first. */
+    public static List<Merge> listUnfinishedMerges(List<ProjectionRunRecord> runs) {
+        Set<Long> existingIds = new HashSet<>();
+        runs.forEach(run -> existingIds.add(run.getId()));
+        return sortBySize(
+                        runs.stream().filter(run -> run.getInputIdsCount() > 0).toList())
+                .stream()
+                .map(run -> new Merge(
+                        run.getInputIdsList().stream()
+                                .filter(existingIds::contains)
+                                .toList(),
+                        run.getId()))
+                .filter(merge -> !merge.inputIds.isEmpty())
+                .toList();
     }
 
     /** Returns how many of the first {@code ascendingRuns} to merge. */

@@ -1,11 +1,15 @@
 package io.wharf.table.projection.run;
 
+import com.google.common.collect.Lists;
+import io.wharf.table.merge.MergeShares;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.ProjectionMergeShare;
 import io.wharf.table.proto.ProjectionMergeStep;
 import io.wharf.table.proto.ProjectionPart;
 import io.wharf.table.proto.ProjectionRunRecord;
 import io.wharf.table.proto.ProjectionSpan;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +21,65 @@ public final class RunRecords {
     private RunRecords() {}
 
     public static List<ObjectReference> listObjects(ProjectionRunRecord run) {
-        return listObjects(run.getPartsList());
+        return run.getSharesCount() == 0
+                ? listObjects(run.getPartsList())
+                : listObjects(Stream.concat(run.getPartsList().stream(), listStagedParts(run).stream())
+                        .toList());
     }
 
     /** Returns the objects that {@code step} adds. */
     public static List<ObjectReference> listObjects(ProjectionMergeStep step) {
-        return listObjects(step.getOutputPartsList());
+        return step.getJoinsShares()
+                ? step.getOutputPartsList().stream()
+                        .flatMap(part -> part.getSpansList().stream())
+                        .map(ProjectionSpan::getObject)
+                        .distinct()
+                        .toList()
+                : listObjects(step.getOutputPartsList());
+    }
+
+    static List<ProjectionPart> listStagedParts(ProjectionRunRecord run) {
+        return run.getSharesList().stream()
+                .flatMap(share -> share.getStep().getOutputPartsList().stream())
+                .toList();
+    }
+
+    public static MergeShares getShares(ProjectionRunRecord run) {
+        return new MergeShares(Lists.transform(run.getSharesList(), ProjectionMergeShare::getHeader));
+    }
+
+    /** Returns {@code runs} with {@code share} staged, or empty if an input has changed, or if the output does not accept it. */
+    public static Optional<List<ProjectionRunRecord>> stageShare(
+            List<ProjectionRunRecord> runs, ProjectionMergeShare share) {
+        return findRun(runs, share.getStep().getOutputId())
+                .filter(output -> getShares(output).acceptsShare(share.getHeader())
+                        && applyStep(runs, share.getStep()).isPresent())
+                .map(output -> {
+                    List<ProjectionMergeShare> shares = new ArrayList<>(output.getSharesList());
+                    shares.add(share);
+                    shares.sort(
+                            Comparator.comparingInt(other -> other.getHeader().getNumber()));
+                    List<ProjectionRunRecord> newRuns = new ArrayList<>(runs);
+                    newRuns.set(
+                            runs.indexOf(output),
+                            output.toBuilder()
+                                    .clearShares()
+                                    .addAllShares(shares)
+                                    .build());
+                    return newRuns;
+                });
+    }
+
+    public static Optional<ProjectionRunRecord> findRun(List<ProjectionRunRecord> runs, long runId) {
+        return runs.stream().filter(run -> run.getId() == runId).findFirst();
+    }
+
+    /** Parts that are no longer staged may have been collected. */
+    private static boolean areOutputPartsStaged(List<ProjectionRunRecord> runs, ProjectionMergeStep step) {
+        return findRun(runs, step.getOutputId())
+                .filter(output -> Lists.transform(listStagedParts(output), ProjectionPart::getObject)
+                        .equals(Lists.transform(step.getOutputPartsList(), ProjectionPart::getObject)))
+                .isPresent();
     }
 
     private static List<ObjectReference> listObjects(List<ProjectionPart> parts) {
@@ -66,6 +123,9 @@ public final class RunRecords {
      */
     public static Optional<List<ProjectionRunRecord>> applyStep(
             List<ProjectionRunRecord> runs, ProjectionMergeStep step) {
+        if (step.getJoinsShares() && !areOutputPartsStaged(runs, step)) {
+            return Optional.empty();
+        }
         Map<Long, ProjectionRunRecord> runsById = new LinkedHashMap<>();
         runs.forEach(run -> runsById.put(run.getId(), run));
         List<Long> remainingInputIds = new ArrayList<>();
@@ -87,6 +147,7 @@ public final class RunRecords {
                 runsById.getOrDefault(step.getOutputId(), ProjectionRunRecord.getDefaultInstance()).toBuilder()
                         .setId(step.getOutputId())
                         .addAllParts(step.getOutputPartsList())
+                        .clearShares()
                         .clearInputIds()
                         .addAllInputIds(remainingInputIds)
                         .build();

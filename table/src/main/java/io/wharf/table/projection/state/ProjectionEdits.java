@@ -30,6 +30,10 @@ public final class ProjectionEdits {
                     case BUILD_START -> edit.getBuildStart().getEditCount() == projection.editCount();
                     case BUILD_STEP -> projection.build() != null && isAtEnd(edit.getBuildStep(), projection.build());
                     case MERGE_STEP -> canMerge(projection, edit.getMergeStep());
+                    case MERGE_SHARE ->
+                        canMerge(projection, edit.getMergeShare().getStep())
+                                && RunRecords.stageShare(projection.runs().getRecords(), edit.getMergeShare())
+                                        .isPresent();
                     case KIND_NOT_SET -> false;
                 };
     }
@@ -44,7 +48,9 @@ public final class ProjectionEdits {
     public static List<ObjectReference> listObjects(ProjectionEdit edit) {
         return Stream.concat(
                         StoredRuns.listObjects(edit.getRunsList()).stream(),
-                        RunRecords.listObjects(edit.getMergeStep()).stream())
+                        RunRecords.listObjects(
+                                edit.hasMergeShare() ? edit.getMergeShare().getStep() : edit.getMergeStep())
+                                .stream())
                 .toList();
     }
 
@@ -82,6 +88,7 @@ public final class ProjectionEdits {
                                 .addAllBuiltRunIds(listRunIds(edit))
                                 .build());
             case MERGE_STEP -> applyMergeStep(projection, edit.getMergeStep());
+            case MERGE_SHARE -> projection.withContent(runs.stageShare(edit.getMergeShare()), projection.pending());
             case KIND_NOT_SET -> throw new IllegalArgumentException("a projection edit has no kind");
         };
     }

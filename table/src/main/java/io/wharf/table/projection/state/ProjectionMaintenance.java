@@ -4,15 +4,15 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowIds;
 import io.wharf.table.index.IndexMaintenance.BuildOrder;
+import io.wharf.table.merge.MergeStep;
+import io.wharf.table.merge.WorkShare;
 import io.wharf.table.projection.ProjectionLayout;
-import io.wharf.table.projection.ProjectionShape;
+import io.wharf.table.projection.run.MergeSteps;
 import io.wharf.table.projection.run.RunMergePolicy;
-import io.wharf.table.projection.run.RunMerger;
 import io.wharf.table.projection.run.RunWriter;
 import io.wharf.table.projection.state.StoredProjection.RunRole;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionEdit;
-import io.wharf.table.proto.ProjectionPart;
 import io.wharf.table.proto.ProjectionRunRecord;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
@@ -147,32 +147,27 @@ public final class ProjectionMaintenance {
 
     /** Returns the task that uploads the next step of {@code merge}, or empty if the merge has ended or another one has taken an input. */
     public Optional<Supplier<TransactionChanges>> findMergeStep(RunMergePolicy.Merge merge) {
-        List<Long> runIds = listRunIds();
-        List<Long> inputIds = projection.runs().getRecords().stream()
-                .filter(run -> run.getId() == merge.outputId())
-                .findFirst()
-                .map(output -> output.getInputIdsList().stream()
-                        .filter(runIds::contains)
-                        .toList())
-                .orElse(merge.inputIds());
-        return inputIds.isEmpty() || !runIds.containsAll(inputIds)
-                ? Optional.empty()
-                : Optional.of(() -> writeMergeStep(new RunMergePolicy.Merge(inputIds, merge.outputId())));
+        return findMergeStep(merge, WorkShare.ALL)
+                .flatMap(MergeStep::writer)
+                .map(writer -> () -> writer.apply(state.getStorage().getProjectionWorkers()));
     }
 
-    private TransactionChanges writeMergeStep(RunMergePolicy.Merge merge) {
-        TableStorage storage = state.getStorage();
-        ProjectionShape shape = projection.layout().getShape();
-        RunMerger.Plan plan = RunMerger.planStep(
-                storage,
-                shape,
-                projection.runs().getRecords(),
-                merge,
-                storage.getOptions().workerThreadCount());
-        List<List<ProjectionPart>> parts = storage.getProjectionWorkers()
-                .mapInParallel(plan.tasks(), task -> RunMerger.runTask(state.getUploadScope(), shape, task, _ -> {}));
-        return createCommit(ProjectionEdit.newBuilder()
-                .setMergeStep(RunMerger.finishStep(state.getUploadScope(), shape, plan, parts, _ -> {})));
+    /** The same for one of the nodes that divide {@code merge}. */
+    public Optional<MergeStep> findMergeStep(RunMergePolicy.Merge merge, WorkShare work) {
+        return new MergeSteps(
+                        state.getUploadScope(),
+                        projection.layout().getShape(),
+                        projection.runs().getRecords())
+                .findStep(merge, work, this::createCommit);
+    }
+
+    /** Returns the started merges in which all nodes of the group take part. */
+    public List<RunMergePolicy.Merge> listDividedMerges() {
+        List<ProjectionRunRecord> runs = projection.runs().getRecords();
+        return RunMergePolicy.listUnfinishedMerges(runs).stream()
+                .filter(merge -> projection.findRole(merge.outputId()) != RunRole.REPLACED
+                        && state.getStorage().isMergeDivisible(merge.countEntries(runs)))
+                .toList();
     }
 
     /** Returns the commit that starts a build from the present version. The present content serves queries until its end. */

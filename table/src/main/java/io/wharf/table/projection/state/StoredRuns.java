@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.wharf.table.projection.run.RunRecords;
 import io.wharf.table.projection.run.StoredRun;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.ProjectionMergeShare;
 import io.wharf.table.proto.ProjectionMergeStep;
 import io.wharf.table.proto.ProjectionRunRecord;
 import java.util.ArrayList;
@@ -68,6 +69,11 @@ final class StoredRuns {
 
     StoredRuns applyStep(ProjectionMergeStep step) {
         return replaceRecords(RunRecords.applyStep(records, detachMessage(step, ProjectionMergeStep.parser()))
+                .orElseThrow());
+    }
+
+    StoredRuns stageShare(ProjectionMergeShare share) {
+        return replaceRecords(RunRecords.stageShare(records, detachMessage(share, ProjectionMergeShare.parser()))
                 .orElseThrow());
     }
 

@@ -1,4 +1,4 @@
-package io.wharf.maintenance.compaction;
+package io.wharf.table.merge;
 
 /**
  * One node's part of a database's index builds, merges and compactions, which {@code nodeCount} nodes divide. The node of rank 0 is
@@ -7,12 +7,12 @@ package io.wharf.maintenance.compaction;
 public record WorkShare(int rank, int nodeCount) {
     public static final WorkShare ALL = new WorkShare(0, 1);
 
-    boolean isAssignedNode() {
+    public boolean isAssignedNode() {
         return rank == 0;
     }
 
     /** Returns whether the unit of work with {@code number} belongs to this node. Consecutive numbers go to the nodes in turn. */
-    boolean hasUnit(long number) {
+    public boolean hasUnit(long number) {
         return Math.floorMod(number, nodeCount) == rank;
     }
 }
