@@ -75,7 +75,7 @@ The projection by time had no totals by carrier alone in the first run, and none
 
 ## What it does not cover
 
-- No write of the run deletes a row or changes a weight, so a stored maximum is never removed, although it moves between statuses.
+- No write changes a weight, and only `--delete-percent` deletes rows. The expired rows have totals of their own, which a snapshot before that `DELETE` adds, since a maximum cannot be subtracted. No upsert races with it on a row.
 - Two writers never race on one row's status.
 - An empty answer has no `now()`, so its window's start is known only to a second.
 - Among more than 30 concurrent commits, the search is incomplete, and reports an answer that it cannot explain as wrong.

@@ -5,6 +5,15 @@ import java.util.List;
 
 /** The connected writers and readers of one profile of the main job, and the checks of their answers. */
 public interface Traffic {
+    /** A statement of the group etl. {@code name} is its command, such as MERGE. */
+    record BulkWrite(String name, TimedStatement statement) {}
+
+    @FunctionalInterface
+    interface TimedStatement {
+        /** Returns the statement's seconds. */
+        double runStatement(Client client) throws SQLException;
+    }
+
     LatencyRecorder getIngestRecorder();
 
     LatencyRecorder getDashboardRecorder();
@@ -30,6 +39,11 @@ public interface Traffic {
 
     /** Runs the bulk MERGE, and returns its seconds. */
     double runMerge(Client client) throws SQLException;
+
+    /** Returns the writes that run in turn once the MERGE has committed. */
+    default List<BulkWrite> listLaterWrites() {
+        return List.of();
+    }
 
     /** Requires that all loads have stopped. It may be called again. */
     void closeClients();

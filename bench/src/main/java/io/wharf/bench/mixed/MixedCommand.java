@@ -28,6 +28,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,8 @@ public final class MixedCommand extends WorkloadCommand {
     private static final String BEFORE = "before MERGE";
     private static final String DURING = "during MERGE";
     private static final String AFTER = "after MERGE";
+    private static final String DURING_DELETE = "during DELETE";
+    private static final String AFTER_DELETE = "after DELETE";
     private static final String BURST = "burst";
     private static final String CLOSED_LOOP = "closed loop";
     private static final List<String> SCORED_PHASES = List.of(DURING, AFTER);
@@ -94,7 +97,7 @@ public final class MixedCommand extends WorkloadCommand {
     @Option(names = "--merge-alone", description = "First time a warm MERGE of the same size without load.")
     private boolean mergeAlone;
 
-    @Option(names = "--merge-timeout-seconds", description = "When to abandon the MERGE.")
+    @Option(names = "--merge-timeout-seconds", description = "When to abandon the MERGE, and the DELETE.")
     private int mergeTimeoutSeconds = 600;
 
     @Option(names = "--before-seconds", description = "How long the load is measured before the MERGE.")
@@ -293,33 +296,47 @@ public final class MixedCommand extends WorkloadCommand {
                         run, DATABASE, loadOptions, new TableModel(dataset), hotKeyCount, scanCount, generatedCount));
     }
 
-    private void runMergePhases(Run run, Traffic traffic) throws SQLException {
-        Client client =
-                Client.connectClients(run.target(), Group.ETL, DATABASE, 1).getFirst();
+    private void runMergePhases(Run run, Traffic traffic) {
         run.printProgress("Measuring for " + beforeSeconds + " s before the MERGE");
         run.timeline().runPhase(BEFORE, Duration.ofSeconds(beforeSeconds));
-        run.printProgress("Merging %,d rows".formatted(mergeRowCount));
-        run.timeline().startPhase(DURING);
+        boolean hasCommitted = runBulkWrite(run, new Traffic.BulkWrite("MERGE", traffic::runMerge));
+        for (Traffic.BulkWrite write : traffic.listLaterWrites()) {
+            hasCommitted = hasCommitted && runBulkWrite(run, write);
+        }
+        run.timeline().startPhase(Timeline.UNMEASURED);
+    }
+
+    /** Runs the phases during and after {@code write}, and returns whether it has committed. */
+    private boolean runBulkWrite(Run run, Traffic.BulkWrite write) {
+        Client client =
+                Client.connectClients(run.target(), Group.ETL, DATABASE, 1).getFirst();
+        run.printProgress("Running the " + write.name());
+        run.timeline().startPhase("during " + write.name());
         CompletableFuture<Void> timeout = CompletableFuture.runAsync(
                 () -> Tasks.runConcurrently(List.of(client), Client::cancelAndClose),
                 CompletableFuture.delayedExecutor(mergeTimeoutSeconds, TimeUnit.SECONDS));
         long startTime = Clock.getNanos();
+        boolean hasCommitted = false;
         try (client) {
-            run.report().addValue("merge_seconds", traffic.runMerge(client));
+            run.report()
+                    .addValue(
+                            write.name().toLowerCase(Locale.ROOT) + "_seconds",
+                            write.statement().runStatement(client));
+            hasCommitted = true;
         } catch (SQLException exception) {
             boolean timedOut = Clock.getSecondsSince(startTime) >= mergeTimeoutSeconds;
             run.findings()
                     .reportFailure(
-                            "MERGE",
+                            write.name(),
                             timedOut
                                     ? "not finished within --merge-timeout-seconds"
                                     : exception.getSQLState() + " " + exception.getMessage());
         } finally {
             timeout.cancel(false);
         }
-        run.printProgress("Measuring for " + afterSeconds + " s after the MERGE");
-        run.timeline().runPhase(AFTER, Duration.ofSeconds(afterSeconds));
-        run.timeline().startPhase(Timeline.UNMEASURED);
+        run.printProgress("Measuring for " + afterSeconds + " s after the " + write.name());
+        run.timeline().runPhase("after " + write.name(), Duration.ofSeconds(afterSeconds));
+        return hasCommitted;
     }
 
     /** Runs the burst and closed-loop forms of the dashboards, while the other groups' load continues. */
@@ -364,7 +381,7 @@ public final class MixedCommand extends WorkloadCommand {
             recorder.reportPhases(
                     report,
                     scored.contains(recorder)
-                            ? List.of(BEFORE, DURING, AFTER, BURST, CLOSED_LOOP)
+                            ? List.of(BEFORE, DURING, AFTER, DURING_DELETE, AFTER_DELETE, BURST, CLOSED_LOOP)
                             : List.of(BEFORE, DURING, AFTER));
         }
         Map<String, Headline> headlines = new LinkedHashMap<>();

@@ -113,6 +113,10 @@ final class CommitIndex {
         return log.getMergeCommit();
     }
 
+    Commit getDeleteCommit() {
+        return log.getDeleteCommit();
+    }
+
     List<WriteBatch> getBatches() {
         return batches;
     }

@@ -42,16 +42,18 @@ final class History {
     private final long microsPerRow;
     private final long startMicros;
     private final long mergeStride;
+    private final long expiredRowEnd;
     private final long[] delays = new long[DELAY_CLASS_COUNT];
 
-    /** Requires that {@code size} has at least one MERGE row, and at most half as many as rows. */
-    History(long seed, Size size, long endMicros) {
+    /** Requires that {@code size} has at least one MERGE row, and at most half as many as rows. A DELETE removes {@code expiredFraction} of the old rows. */
+    History(long seed, Size size, long endMicros, double expiredFraction) {
         this.seed = seed;
         this.size = size;
         this.rowCount = size.rowCount();
         this.microsPerRow = size.period().getMicrosPerRow(rowCount);
         this.startMicros = endMicros - rowCount * microsPerRow;
         this.mergeStride = rowCount / size.mergeRowCount();
+        this.expiredRowEnd = (long) (expiredFraction * (double) getOldRowEnd());
         double maxUnitCount = Math.max(1, rowCount / 3.0 / DELAY_UNIT);
         for (int delayClass = 0; delayClass < DELAY_CLASS_COUNT; delayClass++) {
             delays[delayClass] =
@@ -87,6 +89,11 @@ final class History {
     long getOldRowEnd() {
         Duration age = size.period().getOldRowAge();
         return rowCount - Math.min(rowCount / 2, age.toNanos() / 1000 / microsPerRow);
+    }
+
+    /** Returns the end of the indexes that the run's DELETE removes. Ingest writes no row before it. */
+    long getExpiredRowEnd() {
+        return expiredRowEnd;
     }
 
     /** Returns a time that is after all earlier rows of the history, and not after the row at {@code index}. */
@@ -171,6 +178,12 @@ final class History {
 
     private long getSourceNumber(long index) {
         return size.mergeRowCount() - 1 - (rowCount - 1 - index) / mergeStride;
+    }
+
+    /** Returns how many source rows of the main MERGE are before {@code index}, which is in the history. */
+    long countSourceRowsBefore(long index) {
+        long sourceNumber = Math.max(0, getSourceNumber(index));
+        return sourceNumber + (getSourceIndex(Merge.MAIN, sourceNumber) < index ? 1 : 0);
     }
 
     /** Returns the MERGE that updates or inserts the row at {@code index}, if there is one. */

@@ -4,8 +4,9 @@ import picocli.CommandLine.Option;
 
 /** The options that only the reference profile has. */
 public final class ReferenceOptions {
-    public static final String LIMITS = "--update-percent and --old-update-percent must be from 0 to 100,"
-            + " and --heavy-rate and the durations must not be negative";
+    public static final String LIMITS =
+            "--update-percent and --old-update-percent must be from 0 to 100, --delete-percent from 0 to 99,"
+                    + " and --heavy-rate and the durations must not be negative";
 
     @Option(
             names = "--data-set",
@@ -17,6 +18,11 @@ public final class ReferenceOptions {
 
     @Option(names = "--old-update-percent", description = "The share of the updates that reach old rows.")
     private int oldUpdatePercent = 45;
+
+    @Option(
+            names = "--delete-percent",
+            description = "The oldest share of the old rows, which one DELETE removes after the MERGE.")
+    private int deletePercent;
 
     @Option(
             names = "--heavy-rate",
@@ -48,6 +54,8 @@ public final class ReferenceOptions {
                 && updatePercent <= 100
                 && oldUpdatePercent >= 0
                 && oldUpdatePercent <= 100
+                && deletePercent >= 0
+                && deletePercent < 100
                 && heavyQueriesPerSecond >= 0
                 && historyDelaySeconds >= 0
                 && maxIndexWaitSeconds >= 0;
@@ -63,6 +71,10 @@ public final class ReferenceOptions {
 
     double getOldUpdateFraction() {
         return oldUpdatePercent / 100.0;
+    }
+
+    double getDeleteFraction() {
+        return deletePercent / 100.0;
     }
 
     double getHeavyQueriesPerSecond() {

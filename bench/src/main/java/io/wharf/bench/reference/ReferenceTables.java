@@ -4,6 +4,7 @@ import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.harness.Group;
 import io.wharf.bench.harness.Run;
+import io.wharf.bench.shipments.Dataset;
 import io.wharf.bench.shipments.Dataset.Merge;
 import io.wharf.bench.shipments.PrimaryKey;
 import io.wharf.bench.shipments.SetupOptions;
@@ -12,6 +13,7 @@ import io.wharf.bench.shipments.TableLoader;
 import io.wharf.bench.shipments.WallClock;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -77,7 +79,8 @@ public final class ReferenceTables {
         long endMicros = setup.createsTables()
                 ? WallClock.getCurrentMicros() + options.getHistoryDelaySeconds() * 1_000_000L
                 : readHistoryEnd(run, database, parameters);
-        ReferenceTables tables = new ReferenceTables(run, database, options, new History(run.seed(), size, endMicros));
+        ReferenceTables tables = new ReferenceTables(
+                run, database, options, new History(run.seed(), size, endMicros, options.getDeleteFraction()));
         tables.runSteps(setup, parameters);
         return tables;
     }
@@ -247,6 +250,14 @@ public final class ReferenceTables {
     public double runMerge(Client client, Merge merge) throws SQLException {
         return ShipmentTables.runMerge(
                 run, client, merge, formatMerge(merge), history.getSize().mergeRowCount(), false);
+    }
+
+    /** Deletes the expired rows, and returns the seconds. */
+    double runDelete(Client client) throws SQLException {
+        OffsetDateTime cutoff = Dataset.toTime(history.getMinCreatedMicros(history.getExpiredRowEnd()));
+        long startTime = Clock.getNanos();
+        client.executeStatements("DELETE FROM shipments WHERE created_at < '" + cutoff + "'");
+        return Clock.getSecondsSince(startTime);
     }
 
     /** Runs {@code merge} and rolls it back. */

@@ -167,6 +167,14 @@ public final class ReferenceTraffic implements Traffic {
     }
 
     @Override
+    public List<BulkWrite> listLaterWrites() {
+        return tables.getHistory().getExpiredRowEnd() == 0
+                ? List.of()
+                : List.of(
+                        new BulkWrite("DELETE", client -> log.getDeleteCommit().trackWrite(client, tables::runDelete)));
+    }
+
+    @Override
     public void closeClients() {
         ingest.closeClients();
         for (List<Client> clients : List.of(dashboardClients, heavyClients, scanClients)) {

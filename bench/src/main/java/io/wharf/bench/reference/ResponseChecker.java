@@ -1,14 +1,17 @@
 package io.wharf.bench.reference;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.wharf.bench.model.AnswerChecker;
 import io.wharf.bench.model.Commit;
 import io.wharf.bench.model.Observation;
 import io.wharf.bench.model.SnapshotSearch;
 import io.wharf.bench.model.Verdict;
-import io.wharf.bench.shipments.Dataset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -32,13 +35,12 @@ final class ResponseChecker {
         final Response response;
         final Claim claim;
 
-        /** The window's totals after the first {@link #batchCount} batches, and after the MERGE if the snapshot must have it. */
+        /** The window's totals after the first {@link #batchCount} batches, with the bulk rows that the snapshot must have. */
         @Nullable
         Totals totals;
 
-        /** The changes of the MERGE, if the snapshot may have or lack it. */
-        @Nullable
-        Totals mergeTotals;
+        /** Those of the bulk rows that the snapshot may have or lack. */
+        Map<BulkRows, Totals> undecidedTotals = Map.of();
 
         int batchCount;
 
@@ -57,10 +59,9 @@ final class ResponseChecker {
     /** The search for the snapshot of a wrong answer is slow. After this many of one shape, it is no longer exhaustive. */
     private static final int MAX_EXHAUSTIVE_FAILURE_COUNT = 200;
 
-    private static final long MIN_SWEEP_ROW_COUNT = 1_000_000;
-
     private final CommitIndex commits;
     private final History history;
+    private final List<BulkRows> bulkRows;
     private final long maxCellCount;
     private final BiConsumer<Response, Verdict> reporter;
     private final Map<String, AtomicInteger> failureCounts = new ConcurrentHashMap<>();
@@ -69,6 +70,7 @@ final class ResponseChecker {
     ResponseChecker(CommitIndex commits, long memoryBytes, BiConsumer<Response, Verdict> reporter) {
         this.commits = commits;
         this.history = commits.getHistory();
+        this.bulkRows = BulkRows.listBulkRows(commits);
         this.maxCellCount = memoryBytes / (Totals.MEASURE_COUNT * Long.BYTES);
         this.reporter = reporter;
     }
@@ -90,7 +92,12 @@ final class ResponseChecker {
             round.add(new Check(response, claim));
             Window window = claim.getWindow();
             // The objects of a check take as much as about 20 cells.
-            cellCount += 20 + (window == null ? 0L : window.getCellCount()) * (isMergeUndecided(response) ? 2 : 1);
+            cellCount += 20
+                    + (window == null ? 0L : window.getCellCount())
+                            * (1
+                                    + bulkRows.stream()
+                                            .filter(rows -> isUndecided(rows, response))
+                                            .count());
             if (cellCount >= maxCellCount) {
                 checkRound(round);
                 round.clear();
@@ -104,14 +111,21 @@ final class ResponseChecker {
         return observation.sendTime() - observation.maxStalenessNanos();
     }
 
-    private boolean isMergeCertain(Response response) {
-        return commits.getMergeCommit().getAcknowledgementTime() < getCertainTime(response.observation());
+    private static boolean isCertain(Commit commit, Response response) {
+        return commit.getAcknowledgementTime() < getCertainTime(response.observation());
     }
 
-    private boolean isMergeUndecided(Response response) {
-        return !isMergeCertain(response)
-                && commits.getMergeCommit().getSendTime()
-                        <= response.observation().responseTime();
+    private static boolean isPossible(Commit commit, Response response) {
+        return commit.getSendTime() <= response.observation().responseTime();
+    }
+
+    private static boolean isCertain(BulkRows rows, Response response) {
+        return rows.isVisible(commit -> isCertain(commit, response), commit -> isPossible(commit, response));
+    }
+
+    private static boolean isUndecided(BulkRows rows, Response response) {
+        return !isCertain(rows, response)
+                && rows.isVisible(commit -> isPossible(commit, response), commit -> isCertain(commit, response));
     }
 
     /** A check that fails runs again after the others, whose snapshots reveal more of the order of commits. */
@@ -153,8 +167,7 @@ final class ResponseChecker {
     }
 
     private void computeTotals(List<Check> checks) {
-        List<Totals> historyTargets = new ArrayList<>();
-        List<Totals> mergeTargets = new ArrayList<>();
+        ListMultimap<BulkRows, Totals> bulkTargets = ArrayListMultimap.create();
         // A range is named by its end in units, and its length is the lowest bit of that, as in a Fenwick tree.
         Map<Integer, List<Totals>> rangeTargets =
                 new TreeMap<>(Comparator.comparingInt((Integer end) -> -Integer.lowestOneBit(end))
@@ -166,12 +179,13 @@ final class ResponseChecker {
             }
             Totals totals = new Totals(window);
             check.totals = totals;
-            historyTargets.add(totals);
-            if (isMergeCertain(check.response)) {
-                mergeTargets.add(totals);
-            } else if (isMergeUndecided(check.response)) {
-                check.mergeTotals = new Totals(window);
-                mergeTargets.add(check.mergeTotals);
+            check.undecidedTotals = new HashMap<>(0);
+            for (BulkRows rows : bulkRows) {
+                if (isCertain(rows, check.response)) {
+                    bulkTargets.put(rows, totals);
+                } else if (isUndecided(rows, check.response)) {
+                    bulkTargets.put(rows, check.undecidedTotals.computeIfAbsent(rows, _ -> new Totals(window)));
+                }
             }
             // A batch can be subtracted from sums, but not from a maximum.
             Observation observation = check.response.observation();
@@ -186,35 +200,16 @@ final class ResponseChecker {
             }
         }
         List<Runnable> sweeps = new ArrayList<>();
-        divideRange(
-                history.getRowCount(),
-                (start, end) -> sweeps.add(() -> WindowSweep.sweepRows(
-                        historyTargets,
-                        history.getMinCreatedMicros(start),
-                        history.getMinCreatedMicros(end),
-                        sink -> history.visitInitialRows(start, end, sink))));
-        divideRange(
-                history.getSize().mergeRowCount(),
-                (start, end) -> sweeps.add(() -> WindowSweep.sweepRows(
-                        mergeTargets,
-                        history.getMinCreatedMicros(history.getSourceIndex(Dataset.Merge.MAIN, start)),
-                        history.getMinCreatedMicros(history.getSourceIndex(Dataset.Merge.MAIN, end - 1) + 1),
-                        sink -> history.visitMergeChanges(start, end, sink))));
+        Multimaps.asMap(bulkTargets)
+                .forEach((rows, targets) -> rows.ranges()
+                        .forEach(range -> sweeps.add(() -> WindowSweep.sweepRows(
+                                targets, range.startMicros(), range.endMicros(), range.source()))));
         rangeTargets.forEach((end, targets) -> sweeps.add(() -> WindowSweep.sweepRows(
                 targets,
                 Long.MIN_VALUE,
                 Long.MAX_VALUE,
                 sink -> commits.visitChangesByTime((end & end - 1) * BATCHES_PER_UNIT, end * BATCHES_PER_UNIT, sink))));
         runInOrder(sweeps.size(), index -> sweeps.get(index).run());
-    }
-
-    /** Visits up to one range for each core, which together cover the numbers below {@code count}. */
-    static void divideRange(long count, BiConsumer<Long, Long> visitor) {
-        long partCount =
-                Math.clamp(count / MIN_SWEEP_ROW_COUNT, 1, Runtime.getRuntime().availableProcessors());
-        for (long part = 0; part < partCount; part++) {
-            visitor.accept(count * part / partCount, count * (part + 1) / partCount);
-        }
     }
 
     private SnapshotSearch.Result findSnapshot(Check check, boolean isExhaustive) {
@@ -238,6 +233,9 @@ final class ResponseChecker {
                 search.addPartialContribution(commit, fingerprint - previous[0]);
                 previous[0] = fingerprint;
             });
+            if (index < history.getExpiredRowEnd()) {
+                search.addPartialContribution(commits.getDeleteCommit(), -previous[0]);
+            }
         }
     }
 
@@ -245,9 +243,8 @@ final class ResponseChecker {
         Claim claim = check.claim;
         Window window = totals.getWindow();
         search.addPartialContribution(null, computeFingerprint(claim, totals));
-        if (check.mergeTotals != null) {
-            search.addPartialContribution(commits.getMergeCommit(), computeFingerprint(claim, check.mergeTotals));
-        }
+        check.undecidedTotals.forEach(
+                (rows, bulkTotals) -> rows.addContribution(search, computeFingerprint(claim, bulkTotals)));
         ShipmentRow cursor = new ShipmentRow(history);
         long[] sum = {0};
         ChangeSink addToSum = (row, sign) -> sum[0] += sign
@@ -293,14 +290,16 @@ final class ResponseChecker {
             }
         }
         check.totals = null;
-        check.mergeTotals = null;
+        check.undecidedTotals = Map.of();
         reporter.accept(check.response, verdict);
     }
 
     private void moveToSnapshot(Check check, Totals totals, Predicate<Commit> isVisible) {
-        if (check.mergeTotals != null && isVisible.test(commits.getMergeCommit())) {
-            totals.addTotals(check.mergeTotals);
-        }
+        check.undecidedTotals.forEach((rows, bulkTotals) -> {
+            if (rows.isVisible(isVisible, isVisible)) {
+                totals.addTotals(bulkTotals);
+            }
+        });
         Observation observation = check.response.observation();
         ShipmentRow cursor = new ShipmentRow(history);
         int start = Math.min(check.batchCount, commits.countAcknowledged(getCertainTime(observation)));

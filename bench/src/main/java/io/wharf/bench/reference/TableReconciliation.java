@@ -1,5 +1,6 @@
 package io.wharf.bench.reference;
 
+import com.google.common.collect.Maps;
 import io.wharf.bench.harness.Client;
 import io.wharf.bench.harness.Clock;
 import io.wharf.bench.model.Answer;
@@ -8,8 +9,8 @@ import io.wharf.bench.model.Observation;
 import io.wharf.bench.model.Verdict;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The final comparison of the whole table with the model. Each sum is weighted by the key, so that values which moved between rows are noticed. */
@@ -57,32 +58,23 @@ final class TableReconciliation {
     /** Requires that the table holds every acknowledged write exactly once, and nothing that was not sent. */
     static Verdict reconcileTable(TableSums sums, CommitIndex commits) {
         History history = commits.getHistory();
-        long initialSum = sumRanges(history.getRowCount(), history::visitInitialRows);
-        long mergeSum = sumRanges(history.getSize().mergeRowCount(), history::visitMergeChanges);
+        Map<BulkRows, Long> bulkSums = Maps.toMap(
+                BulkRows.listBulkRows(commits),
+                rows -> rows.ranges().parallelStream()
+                        .mapToLong(range -> sumChanges(range.source()))
+                        .sum());
         long[] batchSums = commits.getBatches().parallelStream()
                 .mapToLong(batch -> sumChanges(
                         sink -> batch.visitChanges(Long.MIN_VALUE, Long.MAX_VALUE, new ShipmentRow(history), sink)))
                 .toArray();
         return AnswerChecker.findSnapshot(sums.fingerprint, sums.observation, true, (search, _) -> {
-                    search.addPartialContribution(null, initialSum);
-                    search.addPartialContribution(commits.getMergeCommit(), mergeSum);
+                    bulkSums.forEach((rows, sum) -> rows.addContribution(search, sum));
                     for (int number = 0; number < batchSums.length; number++) {
                         search.addPartialContribution(
                                 commits.getBatches().get(number).getCommit(), batchSums[number]);
                     }
                 })
                 .verdict();
-    }
-
-    @FunctionalInterface
-    private interface RangeSource {
-        void visitRange(long start, long end, ChangeSink sink);
-    }
-
-    private static long sumRanges(long count, RangeSource source) {
-        List<Consumer<ChangeSink>> parts = new ArrayList<>();
-        ResponseChecker.divideRange(count, (start, end) -> parts.add(sink -> source.visitRange(start, end, sink)));
-        return parts.parallelStream().mapToLong(TableReconciliation::sumChanges).sum();
     }
 
     private static long sumChanges(Consumer<ChangeSink> source) {

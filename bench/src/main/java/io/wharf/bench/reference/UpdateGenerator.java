@@ -62,7 +62,8 @@ final class UpdateGenerator {
     }
 
     private boolean moveToUpdatableRow(ShipmentRow row, long index) {
-        return log.moveToFirstVersion(row, index)
+        return index >= history.getExpiredRowEnd()
+                && log.moveToFirstVersion(row, index)
                 && (history.findMerge(index) != Dataset.Merge.MAIN || (sharesMergeRows && row.hasFixedStatus()));
     }
 
@@ -79,7 +80,7 @@ final class UpdateGenerator {
             // On a small table, all old rows may be reserved.
             boolean isOld = drawnIndexes.size() < oldRowCount && attemptCount < 10 * rowCount;
             long index = isOld
-                    ? random.nextLong(history.getOldRowEnd())
+                    ? random.nextLong(history.getExpiredRowEnd(), history.getOldRowEnd())
                     : random.nextDouble() < HOT_FRACTION
                             ? drawHotIndex(random)
                             : log.getAcknowledgedEnd() - 1 - recentAges.getRank(random.nextLong());

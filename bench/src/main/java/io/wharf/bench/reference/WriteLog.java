@@ -17,6 +17,7 @@ final class WriteLog {
 
     private final History history;
     private final Commit mergeCommit = new Commit();
+    private final Commit deleteCommit = new Commit();
     private final List<WriteBatch> inserts = new ArrayList<>();
     private final List<WriteBatch> updates = new ArrayList<>();
     private final SplittableRandom random;
@@ -37,7 +38,12 @@ final class WriteLog {
         return mergeCommit;
     }
 
-    /** Adds the next rows, which arrive at {@code nowMicros}. One in 100 is late by a second to a third of the history. */
+    /** Returns the DELETE of the expired rows. It is sent only after the MERGE has committed. */
+    Commit getDeleteCommit() {
+        return deleteCommit;
+    }
+
+    /** Adds the next rows, which arrive at {@code nowMicros}. One in 100 is late by a second to a third of the history, but none has expired. */
     synchronized WriteBatch addInsert(long nowMicros) {
         long startMicros = Math.clamp(lastBatchMicros, nowMicros - MAX_BATCH_MICROS, nowMicros);
         double maxDelayFactor = Math.max(1, history.getSpanMicros() / 3.0 / MIN_DELAY_MICROS);
@@ -47,6 +53,10 @@ final class WriteLog {
                     + (long) ((nowMicros - startMicros) * (offset + random.nextDouble()) / createdMicros.length);
             if (random.nextInt(History.LATE_ROW_PERIOD) == 0) {
                 createdMicros[offset] -= (long) (MIN_DELAY_MICROS * Math.pow(maxDelayFactor, random.nextDouble()));
+            }
+            if (history.getExpiredRowEnd() > 0) {
+                createdMicros[offset] = Math.max(
+                        createdMicros[offset], history.getMinCreatedMicros(history.getExpiredRowEnd()) + offset);
             }
         }
         lastBatchMicros = nowMicros;

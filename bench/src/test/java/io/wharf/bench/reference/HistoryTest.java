@@ -15,7 +15,8 @@ class HistoryTest {
     private static final long DAY_ROW_COUNT = 4_320_000_000L;
 
     private static History createDay(boolean hasRandomKeys) {
-        return new History(1, new History.Size(HistoryPeriod.DAY, DAY_ROW_COUNT, 500_000_000, true, hasRandomKeys), 0);
+        return new History(
+                1, new History.Size(HistoryPeriod.DAY, DAY_ROW_COUNT, 500_000_000, true, hasRandomKeys), 0, 0);
     }
 
     @ParameterizedTest

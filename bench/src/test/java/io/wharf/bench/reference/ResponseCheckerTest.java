@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import picocli.CommandLine;
 
 /** PostgreSQL gives the right answers between known commits. The checker must accept those, and reject each planted error. */
 @EnabledIfEnvironmentVariable(named = "WHARF_POSTGRES_BIN", matches = ".+")
@@ -64,7 +65,14 @@ class ResponseCheckerTest {
         server = PostgresServer.start(Path.of(System.getenv("WHARF_POSTGRES_BIN")), Map.of("fsync", "off"));
         Run run = new Run(Target.of(server), 1, new Report(), new Findings(), new Timeline(), _ -> {});
         ReferenceTables tables = ReferenceTables.setUpTables(
-                run, DATABASE, new SetupOptions(), new ReferenceOptions(), 30_000, 3000, false, false);
+                run,
+                DATABASE,
+                new SetupOptions(),
+                CommandLine.populateCommand(new ReferenceOptions(), "--delete-percent", "40"),
+                30_000,
+                3000,
+                false,
+                false);
         log = new WriteLog(tables.getHistory());
         UpdateGenerator updates = new UpdateGenerator(log, 0.45, 50);
         queries = new QueryMix(log, updates);
@@ -76,6 +84,8 @@ class ResponseCheckerTest {
             }
             if (round == ROUND_COUNT / 2) {
                 log.getMergeCommit().trackWrite(client, writer -> tables.runMerge(writer, Dataset.Merge.MAIN));
+            } else if (round == ROUND_COUNT - 1) {
+                log.getDeleteCommit().trackWrite(client, tables::runDelete);
             }
             for (QueryMix.Template template : listTemplates()) {
                 do {
