@@ -2,6 +2,7 @@ package io.wharf.commit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.DatabaseRecord;
+import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.TransactionId;
 import io.wharf.commit.proto.OwnerRequest;
@@ -31,6 +32,7 @@ public final class Database {
     private final OutcomeResolver resolver;
     private final OutcomeArchive archive;
     private final DatabaseHistory history;
+    private final PositionStates positionStates;
     private final AtomicLong lastClientVersion = new AtomicLong();
     private final Function<DatabaseRecord, Database> databaseLookup;
 
@@ -46,6 +48,12 @@ public final class Database {
         this.resolver = new OutcomeResolver(ownerClient, node);
         this.archive = new OutcomeArchive(record.id(), ownerClient, resolver, node);
         this.history = new DatabaseHistory(this, node.environment());
+        this.positionStates = new PositionStates(
+                this, log, new HistoryReader(log, node.environment().tableStorage()));
+    }
+
+    public PositionStates getPositionStates() {
+        return positionStates;
     }
 
     public DatabaseHistory getHistory() {

@@ -51,6 +51,11 @@ public final class DatabaseHistory {
         log.updateRoot(root -> root.withRetention(retention));
     }
 
+    /** Returns the time by the cluster's clock, as commits record it. */
+    public long readClockMicros() {
+        return clock.readMicros();
+    }
+
     public Summary readSummary() {
         HistoryRetention history = log.readRoot().history();
         return new Summary(

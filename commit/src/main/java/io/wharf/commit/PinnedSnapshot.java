@@ -10,11 +10,13 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * files written from that state, so a writer closes it after its commit.
  */
 public final class PinnedSnapshot implements AutoCloseable {
+    private final Replica replica;
     private final Runnable release;
     private final LogHead head;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     PinnedSnapshot(Replica replica) {
+        this.replica = replica;
         this.head = replica.pinHead();
         long version = head.getVersion();
         this.release = () -> replica.releaseSnapshot(version);
@@ -22,6 +24,7 @@ public final class PinnedSnapshot implements AutoCloseable {
 
     /** Pins {@code head}, which is a past version. */
     PinnedSnapshot(Replica replica, LogHead head) {
+        this.replica = replica;
         this.head = head;
         this.release = replica.pinPastVersion(head.getVersion());
     }
@@ -32,6 +35,11 @@ public final class PinnedSnapshot implements AutoCloseable {
 
     public LogHead getHead() {
         return head;
+    }
+
+    /** Pins the version once more, while this snapshot is open. The caller runs the result once. It does not reference the state. */
+    public Runnable duplicatePin() {
+        return replica.pinPastVersion(head.getVersion());
     }
 
     /** Passes the open pin to the caller, who runs the result once instead of {@link #close}. The result does not reference the state. */

@@ -3,6 +3,7 @@ package io.wharf.common;
 /** A stored format or message that the releases below its {@link ClusterFormat} version cannot read. */
 public enum FormatFeature {
     PROJECTIONS(7, "a projection"),
+    STREAMS(7, "a stream"),
 
     DELETE_RUNS(7, "storing deleted row ids outside checkpoints"),
 

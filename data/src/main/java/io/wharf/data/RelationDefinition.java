@@ -34,6 +34,10 @@ public sealed interface RelationDefinition permits TableDefinition, ViewDefiniti
         return describeAsView() instanceof ViewDefinition view ? view.dependencies() : List.of();
     }
 
+    default boolean isStream() {
+        return this instanceof ViewDefinition view && view.stream() != null;
+    }
+
     default boolean readsRelation(long relationId) {
         return listSources().stream().anyMatch(dependency -> dependency.relationId() == relationId);
     }

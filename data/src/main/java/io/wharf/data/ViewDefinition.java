@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view, which the binder expands on each use.
  *
  * @param querySql the text of the defining query
  * @param dependencies what the relation names in {@code querySql} meant when the view was created
+ * @param stream present if the view is a stream
  */
 public record ViewDefinition(
         long id,
@@ -19,7 +21,8 @@ public record ViewDefinition(
         String querySql,
         List<Dependency> dependencies,
         Map<Integer, String> comments,
-        Set<Option> options)
+        Set<Option> options,
+        @Nullable StreamOptions stream)
         implements RelationDefinition {
     /** The names are stored. */
     public enum Option {
@@ -36,7 +39,7 @@ public record ViewDefinition(
             List<ColumnDefinition> columns,
             String querySql,
             List<Dependency> dependencies) {
-        this(id, schemaName, name, columns, querySql, dependencies, Map.of(), Set.of());
+        this(id, schemaName, name, columns, querySql, dependencies, Map.of(), Set.of(), null);
     }
 
     /** The relation that {@code writtenName} stands for, with the columns that it had then. */
@@ -68,7 +71,11 @@ public record ViewDefinition(
 
     public ViewDefinition withOptions(Set<Option> newOptions) {
         return new ViewDefinition(
-                id, schemaName, name, columns, querySql, dependencies, comments, Set.copyOf(newOptions));
+                id, schemaName, name, columns, querySql, dependencies, comments, Set.copyOf(newOptions), stream);
+    }
+
+    public ViewDefinition withColumns(List<ColumnDefinition> newColumns) {
+        return new ViewDefinition(id, schemaName, name, newColumns, querySql, dependencies, comments, options, stream);
     }
 
     /** Returns the ids of the relations that the query names. */
@@ -78,11 +85,12 @@ public record ViewDefinition(
 
     @Override
     public ViewDefinition withComments(Map<Integer, String> newComments) {
-        return new ViewDefinition(id, schemaName, name, columns, querySql, dependencies, newComments, options);
+        return new ViewDefinition(id, schemaName, name, columns, querySql, dependencies, newComments, options, stream);
     }
 
     @Override
     public ViewDefinition withName(String newSchemaName, String newName) {
-        return new ViewDefinition(id, newSchemaName, newName, columns, querySql, dependencies, comments, options);
+        return new ViewDefinition(
+                id, newSchemaName, newName, columns, querySql, dependencies, comments, options, stream);
     }
 }

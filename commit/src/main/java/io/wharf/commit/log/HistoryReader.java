@@ -5,6 +5,10 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
+import io.wharf.table.checkpoint.TableImages;
+import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.UploadScope;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -79,6 +83,13 @@ public final class HistoryReader {
     public void checkAboveFloor(long version) {
         if (log.readRoot().mayHaveTrimmed(version + 1)) {
             throw createExpiredError("version " + version);
+        }
+    }
+
+    /** Returns the state of a table that {@code image} holds. {@code scope} is any of this database. */
+    public static DatabaseState readImage(UploadScope scope, ObjectReference image) {
+        try (PastVersionBudget budget = new PastVersionBudget()) {
+            return TableImages.readImage(scope, image, budget);
         }
     }
 

@@ -40,8 +40,8 @@ public record LogHead(
         return epoch == DROPPED_EPOCH;
     }
 
-    /** Returns this head with {@code equalState}, another representation of its state. */
-    LogHead withState(DatabaseState equalState) {
+    /** Returns this head with {@code equalState}, which has the same content. */
+    public LogHead withState(DatabaseState equalState) {
         return new LogHead(
                 equalState,
                 epoch,

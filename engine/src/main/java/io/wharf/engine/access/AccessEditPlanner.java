@@ -367,6 +367,7 @@ final class AccessEditPlanner {
                 || (kind == SchemaSyntax.ObjectKind.MATERIALIZED_VIEW
                         && !(relation instanceof TableDefinition table && table.isMaterializedView()))
                 || (kind == SchemaSyntax.ObjectKind.VIEW && !(relation instanceof ViewDefinition))
+                || (kind == SchemaSyntax.ObjectKind.STREAM && !relation.isStream())
                 || (kind == SchemaSyntax.ObjectKind.SEQUENCE && !(relation instanceof SequenceDefinition))) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,

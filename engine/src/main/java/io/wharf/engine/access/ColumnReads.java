@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Finds the columns whose values a statement uses. A scan outputs every column of its table, used or not. */
 final class ColumnReads {
@@ -29,6 +30,10 @@ final class ColumnReads {
         statement.pastTables().stream()
                 .filter(past -> past.definition().id() == tableId)
                 .forEach(past -> scanIds.add(past.scanId()));
+        statement.changes().scans().stream()
+                .filter(scan -> scan.tableId() == tableId)
+                .flatMap(scan -> Stream.concat(Stream.ofNullable(scan.removedRows()), Stream.of(scan.addedRows())))
+                .forEach(rows -> scanIds.add(rows.id()));
         Set<Symbol> usedSymbols = new HashSet<>(plan.outputs());
         Set<Symbol> columnSymbols = new HashSet<>();
         Plans.forEachNode(plan, node -> {

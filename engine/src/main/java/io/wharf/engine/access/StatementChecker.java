@@ -15,6 +15,7 @@ import io.wharf.data.ViewDefinition;
 import io.wharf.engine.statement.CommandQueries;
 import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.RelationUses;
+import io.wharf.sql.command.ChangeAccess;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
@@ -68,6 +69,7 @@ final class StatementChecker {
     }
 
     private void checkChanges(BoundStatement statement) {
+        statement.changes().moves().forEach(this::checkMove);
         if (statement.command() instanceof Command.CloneTable clone
                 && clone.change().commandTag().equals(Command.CloneTable.RESTORE_TAG)) {
             // A table that was renamed since is restored as a new one, which no change below relates to it.
@@ -123,6 +125,36 @@ final class StatementChecker {
             }
         }
         statement.pastTables().forEach(past -> checkPastRead(past, statement));
+        statement.changes().scans().forEach(scan -> checkStreamRead(scan, statement));
+    }
+
+    /** The owner of a stream grants its earlier rows, and so must have been able to read them. */
+    private void checkStreamRead(ChangeAccess.Scan scan, BoundStatement statement) {
+        PastTable start = scan.start();
+        RelationDefinition holder = catalog.findRelation(scan.holderId()).orElse(null);
+        if (start == null
+                || holder == null
+                || !holder.isStream()
+                || principal.isOwner(objects.getRelation(start.definition()))) {
+            return;
+        }
+        findOwnerId(holder)
+                .flatMap(principal::findOtherPrincipal)
+                .map(owner -> new StatementChecker(owner, session, objects))
+                .orElse(this)
+                .checkPastRead(start, statement);
+    }
+
+    /** Consuming a stream takes its changes from all other readers. */
+    private void checkMove(ChangeAccess.Move move) {
+        RelationDefinition holder = catalog.findRelation(move.holderId()).orElse(null);
+        if (move.target() == ChangeAccess.Target.END_OF_CHANGES
+                && holder != null
+                && holder.isStream()
+                && !principal.hasPrivilege(objects.getRelation(holder), Privilege.UPDATE)) {
+            throw Principal.createDenial("permission denied for stream " + holder.name())
+                    .withHint("A write consumes the streams that it reads, which needs the UPDATE privilege on them.");
+        }
     }
 
     /** Requires that the principal owns the table, or could read as much of it while {@code past} was current. */

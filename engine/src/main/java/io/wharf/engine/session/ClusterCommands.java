@@ -14,12 +14,10 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.Interval;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.Retentions;
 import io.wharf.data.SchemaCatalog;
-import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.format.TextFormat;
 import io.wharf.engine.access.GrantEditor;
 import io.wharf.engine.access.PolicyStore;
 import io.wharf.engine.access.Principal;
@@ -34,8 +32,6 @@ import io.wharf.sql.command.Command;
 import io.wharf.sql.command.SubscriptionCommand;
 import io.wharf.sql.system.SystemCatalog;
 import java.time.Duration;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -229,21 +225,10 @@ final class ClusterCommands {
                 .getCurrentPrincipal()
                 .requireOwnership(GrantEditor.resolveDatabase(topology, command.databaseName()));
         DatabaseRecord database = topology.findDatabase(command.databaseName()).orElseThrow();
-        Duration retention = command.intervalText() == null ? null : parseRetention(command.intervalText());
+        Duration retention = command.intervalText() == null
+                ? null
+                : Retentions.parseRetention("history_retention", command.intervalText(), HistoryRetention.MAX_DURATION);
         session.changeDatabaseSetting(DatabaseSetting.createRetention(database.id(), retention));
-    }
-
-    private static Duration parseRetention(String text) {
-        Interval interval = (Interval) TextFormat.parseValue(text, SqlType.INTERVAL, ZoneOffset.UTC);
-        Duration retention = Duration.ofDays(30L * interval.months() + interval.days())
-                .plus(interval.microseconds(), ChronoUnit.MICROS);
-        if (retention.isNegative() || retention.compareTo(HistoryRetention.MAX_DURATION) > 0) {
-            throw new WharfException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "history_retention must be between 0 and %d days, but is \"%s\""
-                            .formatted(HistoryRetention.MAX_DURATION.toDays(), text));
-        }
-        return retention;
     }
 
     private void dropDatabase(Command.DropDatabase command) {

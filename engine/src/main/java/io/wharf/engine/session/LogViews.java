@@ -7,8 +7,8 @@ import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.commit.log.Takeovers;
-import io.wharf.data.Interval;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.Retentions;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.write.Changes;
@@ -60,12 +60,7 @@ final class LogViews {
                 Map.of("oldest_version", summary.oldestVersion(), "current_version", snapshot.getVersion()));
         Duration retention = summary.retention();
         if (retention != null) {
-            row.put(
-                    "retention",
-                    new Interval(
-                            0,
-                            (int) retention.toDays(),
-                            TimeUnit.MICROSECONDS.convert(retention.minusDays(retention.toDays()))));
+            row.put("retention", Retentions.convertToInterval(retention));
         }
         return row;
     }

@@ -6,6 +6,7 @@ import io.wharf.catalog.Topology;
 import io.wharf.common.Cancellation;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.Privilege;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
@@ -62,6 +63,8 @@ final class OperationalViews {
             }
             case "wharf_history" ->
                 List.of(Cancellation.callCancellably(() -> LogViews.describeHistory(session, snapshot)));
+            case "wharf_streams" ->
+                StreamViews.listStreams(session, snapshot, stream -> isVisible(access, viewer, snapshot, stream));
             case "wharf_ownership_history" -> Cancellation.callCancellably(() -> LogViews.listTakeovers(session));
             case "wharf_pins" -> {
                 viewer.requireSuperuser("read " + tableName);
@@ -110,12 +113,14 @@ final class OperationalViews {
             SessionAccess access, Principal viewer, DatabaseSnapshot snapshot) {
         return snapshot.getCatalog().getRelations().stream()
                 .filter(TableDefinition.class::isInstance)
-                .filter(table -> {
-                    Securable object = access.getDatabase().getRelation(snapshot.getCatalog(), table);
-                    return viewer.hasPrivilege(object, Privilege.SELECT)
-                            || access.ownsObject(object, table.schemaName());
-                })
+                .filter(table -> isVisible(access, viewer, snapshot, table))
                 .map(table -> snapshot.getTable(table.id()));
+    }
+
+    private static boolean isVisible(
+            SessionAccess access, Principal viewer, DatabaseSnapshot snapshot, RelationDefinition relation) {
+        Securable object = access.getDatabase().getRelation(snapshot.getCatalog(), relation);
+        return viewer.hasPrivilege(object, Privilege.SELECT) || access.ownsObject(object, relation.schemaName());
     }
 
     private static Map<String, Object> describeIndex(TableDefinition table, IndexSize size) {

@@ -1,6 +1,7 @@
 package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.binder.SchemaHistory;
@@ -30,6 +31,16 @@ final class PreparationCatalogs implements SchemaHistory {
                 ? new PastCatalog(0, catalog)
                 : new StatementVersions(session, session.transactions.getTransaction())
                         .openVersion(point, new StatementContext(session, List.of(), new Cancellation()));
+    }
+
+    @Override
+    public PastCatalog openSnapshotVersion() {
+        return new PastCatalog(0, catalog);
+    }
+
+    @Override
+    public ChangeBounds openPosition(RelationDefinition holder, long tableId) {
+        return new ChangeBounds(null, openSnapshotVersion());
     }
 
     @Override

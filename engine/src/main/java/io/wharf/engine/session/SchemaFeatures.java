@@ -25,6 +25,9 @@ final class SchemaFeatures {
     }
 
     private static void addFeatures(RelationDefinition relation, Set<FormatFeature> features) {
+        if (relation.isStream()) {
+            features.add(FormatFeature.STREAMS);
+        }
         if (relation instanceof TableDefinition table
                 && table.indexes().stream().anyMatch(index -> index.projection() != null)) {
             features.add(FormatFeature.PROJECTIONS);

@@ -29,6 +29,7 @@ import io.wharf.sql.binder.BoundStatement;
 import io.wharf.sql.binder.GeneratedIds;
 import io.wharf.sql.binder.SchemaHistory;
 import io.wharf.sql.command.AccessEdit;
+import io.wharf.sql.command.ChangeAccess;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
@@ -37,6 +38,7 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Workspace;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,8 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private @Nullable Principal lastEditUser;
     private @Nullable StatementVersions versions;
     private List<PastTable> pastTables = List.of();
+    private @Nullable ChangeReads changeReads;
+    private List<ChangeAccess.Scan> changeScans = List.of();
     private @Nullable StatementDatabases otherDatabases;
 
     StatementRun(SessionState session, StatementHandle statement, List<@Nullable Object> parameters) {
@@ -203,6 +207,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
         }
         Write write = CommandQueries.findWrite(plan.getCommand());
         return write != null
+                && plan.getBoundStatement().changes().moves().isEmpty()
                 && CommandQueries.findSchemaChange(plan.getCommand()) == null
                 && session.isOwnTemporarySchema(write.table().schemaName());
     }
@@ -229,6 +234,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
         }
         context.setBoundStatement(plan.getBoundStatement());
         pastTables = plan.getBoundStatement().pastTables();
+        changeScans = plan.getBoundStatement().changes().scans();
         context.setListedColumns(plan.getBoundStatement().listedColumns());
         if (plan.getBoundStatement().uses().hasFalliblePolicy()) {
             context.setViewSourceCheck(() -> false);
@@ -317,8 +323,13 @@ final class StatementRun implements StatementScope, SchemaHistory {
 
     @Override
     public ExecutionContext createContext(DatabaseSnapshot snapshot, Map<String, List<RowBatch>> inputs) {
+        DatabaseSnapshot extended = versions == null ? snapshot : versions.addTables(snapshot, pastTables);
         ExecutionContext created = planContext.createContext(
-                versions == null ? snapshot : versions.addTables(snapshot, pastTables), inputs);
+                changeScans.isEmpty()
+                        ? extended
+                        : getCancellation()
+                                .runWithCancellableWaits(() -> getChangeReads().addTables(extended, changeScans)),
+                inputs);
         return otherDatabases == null ? created : otherDatabases.addTables(created);
     }
 
@@ -404,6 +415,28 @@ final class StatementRun implements StatementScope, SchemaHistory {
             versions = new StatementVersions(session, transaction);
         }
         return versions.openVersion(point, context);
+    }
+
+    @Override
+    public SchemaHistory.PastCatalog openSnapshotVersion() {
+        return getChangeReads().openSnapshotVersion();
+    }
+
+    @Override
+    public SchemaHistory.ChangeBounds openPosition(RelationDefinition holder, long tableId) {
+        return getChangeReads().openPosition(holder, tableId);
+    }
+
+    @Override
+    public Workspace movePosition(Workspace workspace, ChangeAccess.Move move) {
+        return getChangeReads().applyMove(workspace, move);
+    }
+
+    private ChangeReads getChangeReads() {
+        if (changeReads == null) {
+            changeReads = new ChangeReads(transaction);
+        }
+        return changeReads;
     }
 
     @Override

@@ -45,6 +45,16 @@ final class PastVersions {
         return state;
     }
 
+    /** Keeps the open {@code snapshot} as a past version. */
+    synchronized DatabaseState keepSnapshot(PinnedSnapshot snapshot) {
+        DatabaseState state = snapshot.getState();
+        pinReleases.computeIfAbsent(state.getVersion(), _ -> snapshot.duplicatePin());
+        if (statesByVersion.putIfAbsent(state.getVersion(), state) == null) {
+            database.getStreamSnapshots().add(state);
+        }
+        return pinVersion(state.getVersion());
+    }
+
     /** Call it while no statement reads a state. */
     synchronized void releaseExcessStates() {
         while (statesByVersion.size() > MAX_KEPT_COUNT

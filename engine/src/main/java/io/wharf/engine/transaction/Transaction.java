@@ -8,6 +8,7 @@ import io.wharf.commit.Rebaser;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
@@ -57,6 +58,7 @@ public final class Transaction implements SnapshotHolder {
     private final List<@Nullable Workspace> savedChanges = new ArrayList<>(0);
 
     private final PastVersions pastVersions;
+    private @Nullable ChangeRanges changeRanges;
     private final OtherSnapshots otherSnapshots = new OtherSnapshots();
 
     /** The size of {@link #reservation} at the last savepoint. */
@@ -318,6 +320,31 @@ public final class Transaction implements SnapshotHolder {
     /** Returns the state at {@code version}, which stays pinned until the transaction ends. */
     public DatabaseState pinPastVersion(long version) {
         return pastVersions.pinVersion(version);
+    }
+
+    /** Returns the committed state of the current snapshot, which {@link #pinPastVersion} then has too. */
+    public DatabaseState pinSnapshotVersion() {
+        return pastVersions.keepSnapshot(requireSnapshot());
+    }
+
+    /** Returns the changes from the position of {@code holder} in the table {@code tableId}. Later calls get the same ones. */
+    public ChangeRanges.Range openChangeRange(RelationDefinition holder, long tableId) {
+        PinnedSnapshot snapshot = requireSnapshot();
+        return getChangeRanges().openRange(holder, tableId, getWorkspace(), snapshot);
+    }
+
+    public ChangeRanges getChangeRanges() {
+        if (changeRanges == null) {
+            changeRanges = new ChangeRanges(database);
+        }
+        return changeRanges;
+    }
+
+    private PinnedSnapshot requireSnapshot() {
+        if (pin == null) {
+            advanceSnapshot(true);
+        }
+        return Objects.requireNonNull(pin);
     }
 
     /** Returns the snapshot of {@code other} for a statement that starts now. {@code isWrite} is whether that changes this transaction's database. */
@@ -618,6 +645,9 @@ public final class Transaction implements SnapshotHolder {
     private void commitWorkspace(Workspace changes, Rebaser rebaser) {
         deferredChecks.checkAllKeys(changes);
         database.commitWorkspace(changes, rebaser);
+        if (changeRanges != null) {
+            changeRanges.recordCommit();
+        }
         if (stagedAccessEdit
                 || !changes.getSnapshot().getCatalog().equals(changes.getBase().getCatalog())) {
             // A revocation, or a new definition that a policy or view depends on, applies to the other sessions of this
@@ -629,6 +659,9 @@ public final class Transaction implements SnapshotHolder {
     /** Releases the snapshots and the admitted memory, and forgets the changes. */
     void releaseResources() {
         pastVersions.releasePins();
+        if (changeRanges != null) {
+            changeRanges.releaseResources();
+        }
         otherSnapshots.releasePins();
         log.disableLog("has ended");
         reads.clearTables();

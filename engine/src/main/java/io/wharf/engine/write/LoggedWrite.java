@@ -132,7 +132,7 @@ public final class LoggedWrite implements LoggedStatement {
 
     @Override
     public Workspace catchUp(Workspace before, boolean catalogChanged) {
-        Workspace after = repeatChanges(before, catalogChanged);
+        Workspace after = statement.movePositions(repeatChanges(before, catalogChanged));
         if (truncatedCounters != null && describeChanges(before, after).deletesRowAddedSince(truncatedCounters)) {
             throw createConflict("Another transaction wrote to the partition that this one truncates.");
         }

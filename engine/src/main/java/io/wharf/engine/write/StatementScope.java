@@ -8,9 +8,11 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.SharedStatement;
 import io.wharf.executor.ExecutionContext;
+import io.wharf.sql.command.ChangeAccess;
 import io.wharf.sql.command.Command;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,11 @@ public interface StatementScope {
 
     /** Returns the state of a past version that the last {@link #bindPlan} has resolved. */
     DatabaseState getPastState(long version);
+
+    /** Returns {@code workspace} with {@code move}, which belongs to the last {@link #bindPlan}. */
+    default Workspace movePosition(Workspace workspace, ChangeAccess.Move move) {
+        throw WharfException.createUnsupported("a stream in this context");
+    }
 
     /** Returns {@code error} of a query on another node, without the values that a view may hide from the user. */
     WharfException redactError(WharfException error);

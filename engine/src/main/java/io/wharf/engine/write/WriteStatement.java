@@ -24,6 +24,7 @@ import io.wharf.executor.point.PointWrite;
 import io.wharf.executor.point.SourceRows;
 import io.wharf.optimizer.pruning.FileCoverage;
 import io.wharf.optimizer.rewrite.SourceOrder;
+import io.wharf.sql.command.ChangeAccess;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.command.Write;
@@ -290,11 +291,20 @@ public final class WriteStatement {
         try {
             scope.getCancellation().throwIfCancelled();
             setPlan(scope.bindPlan(workspace.getSnapshot().getCatalog()));
-            return scope.getCancellation().runWithCancellableWaits(() -> runPlan(workspace, null));
+            return scope.getCancellation().runWithCancellableWaits(() -> movePositions(runPlan(workspace, null)));
         } catch (WharfException e) {
             lastError = e;
             throw e;
         }
+    }
+
+    /** Returns {@code workspace}, which has the other changes of a run, with the positions that the statement moves. */
+    Workspace movePositions(Workspace workspace) {
+        Workspace moved = workspace;
+        for (ChangeAccess.Move move : plan.getBoundStatement().changes().moves()) {
+            moved = scope.movePosition(moved, move);
+        }
+        return moved;
     }
 
     /** Returns whether {@code error} came from {@link #runStatement}, and so left the transaction as it was. */

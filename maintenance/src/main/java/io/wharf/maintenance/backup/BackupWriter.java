@@ -20,6 +20,7 @@ import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.FormatFeature;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.AccessList;
 import io.wharf.maintenance.backup.BackupManifest.Copy;
@@ -44,6 +45,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -272,15 +274,18 @@ public final class BackupWriter {
                         attemptCount > 1 ? Map.of(database.id(), snapshot.head().getVersion()) : Map.of());
                 return copySnapshot(database, root, snapshot);
             } catch (WharfException exception) {
-                if (attemptCount == MAX_ATTEMPT_COUNT || !isCollected(log, root)) {
+                if (attemptCount == MAX_ATTEMPT_COUNT || !isCollected(log, root, exception)) {
                     throw exception;
                 }
             }
         }
     }
 
-    private static boolean isCollected(ManifestLog log, LogRoot root) {
-        return log.readRoot().mayHaveTrimmed(root.checkpointVersion() + 1);
+    private static boolean isCollected(ManifestLog log, LogRoot root, WharfException failure) {
+        // A position can be older than the checkpoint.
+        long oldestVersion =
+                failure.getSqlState() == SqlState.SNAPSHOT_TOO_OLD ? root.floorVersion() : root.checkpointVersion();
+        return log.readRoot().mayHaveTrimmed(oldestVersion + 1);
     }
 
     /** Returns the newest head, and counters that exceed every value in it. It repeats the read if a {@code setval} may have followed the head. */
@@ -322,9 +327,10 @@ public final class BackupWriter {
             return Optional.empty();
         }
         long version = head.getVersion();
+        PositionExport positions = new PositionExport(new ManifestLog(store, database.id()), head.state());
         // Only the files can be collected, and the newest mostly are first. A later attempt reuses them, but nothing
         // else.
-        List<Copy> files = head.state().listObjects().stream()
+        List<Copy> files = positions.listSharedObjects().stream()
                 .distinct()
                 .sorted(Comparator.comparingLong(
                         object -> -ManifestLog.findKeyVersion(object.getKey()).orElse(0)))
@@ -332,15 +338,16 @@ public final class BackupWriter {
                 .toList();
         sharedCopies.copyObjects(new ManifestLog(store, database.id()).getDatabasePrefix(), files);
         List<Copy> objects = Collections.synchronizedList(new ArrayList<>(files));
+        BiConsumer<String, ByteString> privateSink = (key, content) ->
+                objects.add(Transfers.runTransfer(key, (_, file) -> storePrivateObject(key, content, file)));
         // The stored checkpoint and the log after it would also hold past versions, with rows that have been erased
         // since.
         String checkpointKey = version == 0
                 ? ""
                 : Checkpoints.exportCheckpoint(
                         new ManifestLog(store, database.id()),
-                        head,
-                        (key, content) -> objects.add(
-                                Transfers.runTransfer(key, (_, file) -> storePrivateObject(key, content, file))));
+                        head.withState(positions.exportImages(privateSink)),
+                        privateSink);
         objects.addAll(Transfers.runTransfers(
                 snapshot.counters().getContentsByKey().entrySet(),
                 (counter, file) -> storePrivateObject(counter.getKey(), counter.getValue(), file)));

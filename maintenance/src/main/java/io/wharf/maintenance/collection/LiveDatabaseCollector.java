@@ -20,6 +20,7 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.table.checkpoint.TableImages;
 import io.wharf.table.proto.ObjectReference;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -68,6 +69,7 @@ final class LiveDatabaseCollector implements Collector {
     private final ManifestLog log;
     private final ObjectDeleter deleter;
     private final HistoryReader history;
+    private final PositionRetention positionRetention;
     private final Ticker ticker;
     private final Duration retention;
     private final IntSupplier maxKeyCount;
@@ -115,6 +117,7 @@ final class LiveDatabaseCollector implements Collector {
         this.log = new ManifestLog(environment.store(), database.getId());
         this.deleter = new ObjectDeleter(log);
         this.history = new HistoryReader(log, environment.tableStorage());
+        this.positionRetention = new PositionRetention(database, environment.clock());
         this.ticker = environment.ticker();
         this.retention = retention;
         this.nextRoundNanos = ticker.read();
@@ -140,7 +143,8 @@ final class LiveDatabaseCollector implements Collector {
     @Override
     public void fixHorizon() {
         long checkpointVersion = log.readRoot().checkpointVersion();
-        horizonVersion = readHead(0, true).getVersion();
+        LogHead head = readHead(0, true);
+        horizonVersion = head.getVersion();
         versionSamples.add(new VersionSample(ticker.read(), checkpointVersion));
         while (!versionSamples.isEmpty()
                 && ticker.read() - versionSamples.getFirst().atNanos() >= retention.toNanos()) {
@@ -151,7 +155,7 @@ final class LiveDatabaseCollector implements Collector {
         unmarkSharedObjects(readHead(0, false));
         // The floor rises before the pins are read, so that no past version below it is pinned afterwards,
         // and before any entry is deleted, so that a reader can tell a trimmed slot from an empty one.
-        horizonRoot = raiseFloor();
+        horizonRoot = raiseFloor(head.state().getPositions().asMap().isEmpty() ? expiredVersion : prepareFloor());
     }
 
     @Override
@@ -212,11 +216,21 @@ final class LiveDatabaseCollector implements Collector {
         }
     }
 
+    /** Returns the version to which the floor may rise without making a position unreadable. */
+    private long prepareFloor() {
+        LogRoot root = log.readRoot();
+        long floorVersion = root.raiseFloor(expiredVersion, Duration.ZERO).floorVersion();
+
+        return positionRetention.tryPrepareFloor(floorVersion, horizonVersion)
+                ? Math.min(floorVersion, expiredVersion)
+                : 0;
+    }
+
     /** Time counts toward the history retention only if no other collector has counted it since the last round. */
-    private LogRoot raiseFloor() {
+    private LogRoot raiseFloor(long maxVersion) {
         LogRoot root = log.updateRoot(
                 current -> current.history() == null || current.history().equals(observedHistory)
-                        ? current.raiseFloor(expiredVersion, Duration.ofNanos(ticker.read() - observedAtNanos))
+                        ? current.raiseFloor(maxVersion, Duration.ofNanos(ticker.read() - observedAtNanos))
                         : current);
         observedHistory = root.history();
         observedAtNanos = ticker.read();
@@ -315,7 +329,7 @@ final class LiveDatabaseCollector implements Collector {
         }
         LogHead floor = history.readVersion(floorVersion);
         Set<String> neededKeys = new HashSet<>();
-        floor.state().listObjects().forEach(object -> neededKeys.add(object.getKey()));
+        TableImages.listAllObjects(floor.state()).forEach(object -> neededKeys.add(object.getKey()));
         // The manifest that the root named may be missing beside a duplicate with other chunks.
         for (String key : Iterables.concat(checkpointKeys, listNextCheckpointKeys(root))) {
             Checkpoints.listChunks(log, key).forEach(chunk -> neededKeys.add(chunk.getKey()));

@@ -2,12 +2,18 @@ package io.wharf.maintenance.collection;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import io.wharf.table.checkpoint.TableImages;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DatabaseState;
 import java.lang.ref.SoftReference;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +23,9 @@ final class ReferencedObjects {
     /** The keys that an earlier state referred to and a later one did not. */
     private final Set<String> releasedKeys = new HashSet<>();
 
+    /** The keys of each image of the last state, and of the objects that it refers to. */
+    private Map<ObjectReference, List<String>> keysByImage = Map.of();
+
     /** Soft, because it would keep the state of each database that the node maintains and no longer follows. */
     private @Nullable SoftReference<DatabaseState> lastState;
 
@@ -24,9 +33,21 @@ final class ReferencedObjects {
     void updateCandidates(Set<String> candidates, DatabaseState newState) {
         DatabaseState state = lastState == null ? null : lastState.get();
         List<ObjectReference> added = state == null ? newState.listObjects() : newState.listObjectsChangedFrom(state);
-        List<String> removedKeys = state == null
-                ? List.copyOf(keys)
-                : Lists.transform(state.listObjectsChangedFrom(newState), ObjectReference::getKey);
+        Map<ObjectReference, List<String>> newKeysByImage = Maps.toMap(
+                newState.getPositions().listImages(),
+                image -> Objects.requireNonNullElseGet(
+                        keysByImage.get(image),
+                        () -> List.copyOf(Lists.transform(
+                                TableImages.listObjects(newState.getUploadScope(), image), ObjectReference::getKey))));
+        List<String> removedKeys = new ArrayList<>(
+                state == null
+                        ? keys
+                        : Lists.transform(state.listObjectsChangedFrom(newState), ObjectReference::getKey));
+        Map<ObjectReference, List<String>> knownKeysByImage = state == null ? Map.of() : keysByImage;
+        MapDifference<ObjectReference, List<String>> images = Maps.difference(knownKeysByImage, newKeysByImage);
+        images.entriesOnlyOnLeft().values().forEach(removedKeys::addAll);
+        images.entriesOnlyOnRight().values().forEach(keys::addAll);
+        keysByImage = newKeysByImage;
         lastState = new SoftReference<>(newState);
         added.forEach(object -> keys.add(object.getKey()));
         for (String key : removedKeys) {

@@ -3,14 +3,17 @@ package io.wharf.maintenance.collection;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
+import io.wharf.table.checkpoint.TableImages;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.write.Changes;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Finds the objects that CLONE and RESTORE have referenced again, by following the chain of the entries that share files. */
+/** Finds the objects that CLONE, RESTORE and the images of positions have referenced again, by following the chain of the entries that share files. */
 final class SharedObjects {
     private SharedObjects() {}
 
@@ -26,7 +29,11 @@ final class SharedObjects {
                 return Optional.empty();
             }
             for (TransactionChanges changes : entry.get().parseChanges()) {
-                for (ObjectReference object : Changes.listObjects(changes)) {
+                List<ObjectReference> objects = new ArrayList<>(Changes.listObjects(changes));
+                Changes.listNewImages(changes)
+                        .forEach(position -> objects.addAll(
+                                TableImages.listObjects(head.state().getUploadScope(), position.getImage())));
+                for (ObjectReference object : objects) {
                     versionsByKey.putIfAbsent(object.getKey(), version);
                 }
             }

@@ -25,6 +25,7 @@ import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.Segment;
 import io.wharf.table.TableStorage;
 import io.wharf.table.cache.SlotVerifier;
+import io.wharf.table.checkpoint.TableImages;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.StoredFile;
@@ -223,7 +224,7 @@ public final class StorageVerifier {
         }
         LogRoot root = log.readRoot();
         List<ObjectReference> objects = new ArrayList<>(Checkpoints.listChunks(log, root));
-        objects.addAll(head.state().listObjects());
+        objects.addAll(TableImages.listAllObjects(head.state()));
         checkNamedCheckpoints(log, root);
         objects.addAll(listFloorObjects(log));
         objects.addAll(listLoggedObjects(log, root.floorVersion(), head.getVersion()));
@@ -273,7 +274,8 @@ public final class StorageVerifier {
                 // An earlier release may have left a floor that has no checkpoint.
                 return history.listCheckpointKeys(floorVersion, floorVersion).isEmpty()
                         ? List.of()
-                        : history.readVersion(floorVersion).state().listObjects();
+                        : TableImages.listAllObjects(
+                                history.readVersion(floorVersion).state());
             } catch (WharfException e) {
                 if (log.readRoot().floorVersion() == floorVersion) {
                     throw new WharfException(

@@ -6,6 +6,7 @@ import io.wharf.data.ForeignKey;
 import io.wharf.data.Identity;
 import io.wharf.data.Privilege;
 import io.wharf.data.SqlType;
+import io.wharf.data.StreamOptions;
 import io.wharf.data.ViewDefinition;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ public sealed interface SchemaSyntax extends StatementSyntax {
         TYPE,
         DOMAIN,
         FUNCTION,
-        MATERIALIZED_VIEW;
+        MATERIALIZED_VIEW,
+        STREAM;
 
         @Override
         public String toString() {
@@ -32,6 +34,26 @@ public sealed interface SchemaSyntax extends StatementSyntax {
     }
 
     record CreateMaterializedView(CreateTableAs table, String querySql, int queryOffset) implements SchemaSyntax {}
+
+    /** Where a new stream begins. */
+    enum StreamStart {
+        SNAPSHOT,
+        INITIAL_ROWS,
+        /** A dump has no position. */
+        UNKNOWN
+    }
+
+    /** {@code point} replaces the snapshot as its start. */
+    record CreateStream(
+            NewRelation relation,
+            boolean orReplace,
+            QualifiedName tableName,
+            StreamOptions options,
+            StreamStart start,
+            TableSyntax.@Nullable PastTable point)
+            implements SchemaSyntax {}
+
+    record AdvanceStream(QualifiedName name) implements SchemaSyntax {}
 
     record CreatePartitionedTable(CreateTable table, String columnName, boolean isRange) implements SchemaSyntax {}
 

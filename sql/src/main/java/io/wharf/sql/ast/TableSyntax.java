@@ -22,6 +22,13 @@ public sealed interface TableSyntax {
             ExpressionSyntax point,
             @Nullable Alias alias) implements TableSyntax {}
 
+    /** The changes of a table from {@code start} to {@code end}, or to the snapshot if that is null. Both have the table's name. */
+    record ChangedTable(
+            PastTable start,
+            @Nullable PastTable end,
+            boolean isAppendOnly,
+            @Nullable Alias alias) implements TableSyntax {}
+
     record DerivedTable(
             QuerySyntax query, boolean lateral, @Nullable Alias alias) implements TableSyntax {}
 

@@ -125,6 +125,10 @@ final class AlterBinder {
     }
 
     private static ViewDefinition setViewOptions(ViewDefinition view, Map<ViewDefinition.Option, Boolean> values) {
+        if (view.isStream()) {
+            throw WharfException.createUnsupported("changing the options of a stream")
+                    .withHint("Use CREATE OR REPLACE STREAM.");
+        }
         return view.withOptions(
                 Sets.filter(Sets.union(view.options(), values.keySet()), option -> values.getOrDefault(option, true)));
     }

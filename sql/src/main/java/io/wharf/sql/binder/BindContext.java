@@ -48,6 +48,7 @@ final class BindContext {
     private RelationResolver relations;
     private final OtherDatabases otherDatabases;
     private final PastTables pastTables;
+    private final TableChanges changes;
     private final Coercions coercions = new Coercions(this);
     private final ColumnUses columnUses = new ColumnUses();
     private final Set<Integer> unreadTargetOffsets = new HashSet<>(0);
@@ -102,6 +103,7 @@ final class BindContext {
         this.objectCatalog = environment.catalog();
         this.zonedLiterals = new ZonedLiterals(environment.literalTimeZone());
         this.pastTables = new PastTables(this, history);
+        this.changes = new TableChanges(this, environment, history);
         this.otherDatabases = new OtherDatabases(this, environment, history);
         this.history = history;
         this.source = source;
@@ -170,6 +172,10 @@ final class BindContext {
 
     PastTables getPastTables() {
         return pastTables;
+    }
+
+    TableChanges getChanges() {
+        return changes;
     }
 
     Coercions getCoercions() {

@@ -57,7 +57,8 @@ public final class Binder {
                 Set.copyOf(context.getInputRelationNames()),
                 Set.copyOf(context.getRoleNames()),
                 context.getRelations().getLiteralSchemaNames(),
-                context.getPastTables().listTables(),
+                context.getPastTables().listNamedTables(),
+                context.getChanges().describeAccess(command),
                 Set.copyOf(context.getCascadedRelationIds()),
                 List.copyOf(context.getDefinitionPlans()),
                 List.copyOf(context.getListedColumns()),
@@ -150,6 +151,8 @@ public final class Binder {
             case SchemaSyntax.CloneTable clone -> new CloneBinder(context).bindClone(clone);
             case SchemaSyntax.RestoreTable restore -> new CloneBinder(context).bindRestore(restore);
             case SchemaSyntax.CreateView create -> new CreateBinder(context).bindCreateView(create);
+            case SchemaSyntax.CreateStream create -> new StreamBinder(context).bindCreate(create);
+            case SchemaSyntax.AdvanceStream advance -> new StreamBinder(context).bindAdvance(advance);
             case SchemaSyntax.CreateSequence create -> new SequenceBinder(context).bindCreate(create);
             case SchemaSyntax.CreateIndex create -> new IndexBinder(context).bindCreate(create);
             case SchemaSyntax.RenameIndex rename -> new IndexBinder(context).bindRename(rename);

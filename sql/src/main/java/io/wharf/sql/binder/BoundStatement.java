@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSetMultimap;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.sql.command.ChangeAccess;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.plan.Plan;
@@ -39,6 +40,7 @@ public record BoundStatement(
         Set<String> roleNames,
         Set<String> literalSchemaNames,
         List<PastTable> pastTables,
+        ChangeAccess changes,
         Set<Long> cascadedRelationIds,
         List<Plan> definitionPlans,
         List<ColumnDefinition> listedColumns,

@@ -347,7 +347,8 @@ final class CreateBinder {
                 context.getZonedLiterals().finishRecording(create.querySql(), create.queryOffset()),
                 relations.getDependencies().listDependencies(),
                 replaced == null ? Map.of() : replaced.comments(),
-                create.options());
+                create.options(),
+                null);
         if (replaced == null) {
             return createRelation("CREATE VIEW", view, false);
         }
@@ -363,6 +364,9 @@ final class CreateBinder {
 
     private void checkReplacement(RelationDefinition replaced, ViewDefinition view) {
         DropBinder.checkKind(replaced, SchemaSyntax.ObjectKind.VIEW);
+        if (replaced.isStream()) {
+            throw new WharfException(SqlState.WRONG_OBJECT_TYPE, "\"" + replaced.name() + "\" is a stream");
+        }
         if (view.columns().size() < replaced.columns().size()) {
             throw new WharfException(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
         }

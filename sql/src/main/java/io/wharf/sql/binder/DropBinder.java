@@ -48,7 +48,7 @@ final class DropBinder {
     static ObjectKind getKind(RelationDefinition relation) {
         return switch (relation) {
             case TableDefinition table -> !table.isMaterializedView() ? ObjectKind.TABLE : ObjectKind.MATERIALIZED_VIEW;
-            case ViewDefinition _ -> ObjectKind.VIEW;
+            case ViewDefinition view -> view.isStream() ? ObjectKind.STREAM : ObjectKind.VIEW;
             case SequenceDefinition _ -> ObjectKind.SEQUENCE;
             case TypeDefinition type -> type.base() == null ? ObjectKind.TYPE : ObjectKind.DOMAIN;
             case FunctionDefinition _ -> ObjectKind.FUNCTION;
@@ -61,7 +61,8 @@ final class DropBinder {
     }
 
     static void checkKind(RelationDefinition relation, ObjectKind kind) {
-        if (getKind(relation) != kind) {
+        // The catalog lists a stream as a view.
+        if (getKind(relation) != kind && !(kind == ObjectKind.VIEW && relation.isStream())) {
             throw new WharfException(
                     SqlState.WRONG_OBJECT_TYPE,
                     "\"" + relation.name() + "\" is not a " + kind.toString().toLowerCase(Locale.ROOT));

@@ -107,6 +107,11 @@ final class FromBinder {
                 context.getRelations().recordColumns(resolved.definition(), rows.outputs());
                 yield nameRelation(past.name(), past.alias(), scan.table(), rows);
             }
+            case TableSyntax.ChangedTable changed ->
+                nameQuery(
+                        context.getChanges().bindClause(changed),
+                        changed.alias(),
+                        changed.start().name().getLastPart());
             case TableSyntax.DerivedTable derived -> {
                 BoundQuery query = QueryBinder.bindQuery(
                         context, derived.query(), derived.lateral() ? outer.createChild(preceding) : outer);
@@ -240,9 +245,7 @@ final class FromBinder {
                 Partitions partitions = Partitions.of(context, partition);
                 Plan.TableScan storageScan = context.createScan(partitions.parent(), false);
                 List<Expression> row = Field.referenceSymbols(storageScan.columns());
-                // The partition's owner writes its policies, so they must not see the rows of other partitions.
-                Plan rows = new Plan.SecurityBarrier(
-                        SelectBinder.createFilter(storageScan, partitions.createCondition(partition, row)));
+                Plan rows = partitions.filterRows(partition, storageScan);
                 yield BoundQuery.of(
                         new TablePolicies(context, partition).filterRows(rows, row, List.of(Privilege.SELECT)),
                         List.of());
@@ -252,7 +255,8 @@ final class FromBinder {
                         ? BoundQuery.of(context.createSystemScan(definition), List.of())
                         : readVisibleRows(definition, context.createScan(definition, false), Privilege.SELECT);
             case SequenceDefinition sequence -> new SequenceBinder(context).bindScan(sequence);
-            case ViewDefinition view -> relations.expandView(view);
+            case ViewDefinition view ->
+                view.isStream() ? context.getChanges().bindStream(view) : relations.expandView(view);
             case UserObject object -> throw new IllegalStateException(object.name() + " is not a relation");
         };
         return nameRelation(name, alias, relation, context.getOtherDatabases().exportRows(scan));

@@ -7,6 +7,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeDefinition;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.command.ChangeAccess;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -256,6 +257,7 @@ final class OtherDatabases {
                                 Set.of(),
                                 database.relations.getLiteralSchemaNames(),
                                 List.of(),
+                                ChangeAccess.NONE,
                                 Set.of(),
                                 List.of(),
                                 List.of(),

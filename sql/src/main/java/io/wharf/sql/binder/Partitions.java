@@ -14,6 +14,7 @@ import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
+import io.wharf.sql.plan.Plan;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,6 +61,12 @@ record Partitions(BindContext context, TableDefinition parent) {
         return getBound(partition).isEmpty()
                 ? new Expression.Comparison(ComparisonOperator.DISTINCT, testAllBounds(row), Expressions.TRUE)
                 : testBound(getBound(partition), row);
+    }
+
+    /** Returns the rows of {@code partition} in {@code scan}. Its owner writes its policies, so those must not see the rows of other partitions. */
+    Plan filterRows(TableDefinition partition, Plan.TableScan scan) {
+        return new Plan.SecurityBarrier(
+                SelectBinder.createFilter(scan, createCondition(partition, Field.referenceSymbols(scan.columns()))));
     }
 
     /** Returns an expression that is true if {@code target}, the table or a partition, accepts {@code row}, and otherwise error 23514. */

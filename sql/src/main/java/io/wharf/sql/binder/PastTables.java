@@ -1,6 +1,8 @@
 package io.wharf.sql.binder;
 
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
@@ -13,6 +15,7 @@ import io.wharf.sql.command.PastTable;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.system.SystemCatalog;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,6 +28,7 @@ final class PastTables {
     private final BindContext context;
     private final SchemaHistory history;
     private final Set<PastTable> tables = new LinkedHashSet<>();
+    private final Set<PastTable> namedTables = new LinkedHashSet<>();
     private final Map<Long, SchemaCatalog> catalogsByVersion = new HashMap<>();
 
     PastTables(BindContext context, SchemaHistory history) {
@@ -34,6 +38,11 @@ final class PastTables {
 
     List<PastTable> listTables() {
         return List.copyOf(tables);
+    }
+
+    /** Returns {@link #listTables} without those of positions. */
+    List<PastTable> listNamedTables() {
+        return List.copyOf(namedTables);
     }
 
     SchemaCatalog getCatalog(PastTable table) {
@@ -50,13 +59,7 @@ final class PastTables {
 
     /** Resolves the name of {@code syntax} in the catalog of its version. */
     PastTable resolveTable(TableSyntax.PastTable syntax) {
-        if (context.isInFunction()) {
-            // The argument is evaluated during the binding, with the rights of the statement's user.
-            throw WharfException.createUnsupported("AS OF in a function");
-        }
-        SchemaHistory.PastCatalog past = history.openVersion(context.getRelations()
-                .bindWithoutScans("reading a table in the argument of AS OF", () -> bindPoint(syntax)));
-        catalogsByVersion.put(past.version(), past.catalog());
+        SchemaHistory.PastCatalog past = openPoint(syntax);
         RelationDefinition relation = context.getRelations()
                 .findRelation(past.catalog(), syntax.name())
                 .orElseThrow(() -> context.createError(
@@ -72,16 +75,42 @@ final class PastTables {
                     syntax.name().offset());
         }
         context.getRelations().recordScan(table);
-        long scanId = Hashing.murmur3_128()
-                        .newHasher()
-                        .putLong(table.id())
-                        .putLong(past.version())
-                        .hash()
-                        .asLong()
-                >>> 1;
-        PastTable pastTable = new PastTable(past.version(), table, scanId, past.catalog());
+        return addTable(table, past);
+    }
+
+    /** Evaluates the version or time of {@code syntax}. */
+    SchemaHistory.PastCatalog openPoint(TableSyntax.PastTable syntax) {
+        if (context.isInFunction()) {
+            // The argument is evaluated during the binding, with the rights of the statement's user.
+            throw WharfException.createUnsupported("AS OF in a function");
+        }
+        return history.openVersion(context.getRelations()
+                .bindWithoutScans("reading a table in the argument of AS OF", () -> bindPoint(syntax)));
+    }
+
+    /** Records that the statement reads {@code table}, which belongs to {@code past}, with the rights that its user had then. */
+    @CanIgnoreReturnValue
+    PastTable addTable(TableDefinition table, SchemaHistory.PastCatalog past) {
+        PastTable pastTable = addPositionTable(table, past);
+        namedTables.add(pastTable);
+        return pastTable;
+    }
+
+    /** Records that the statement reads values of {@code table} as of {@code past}, which it does not name. */
+    @CanIgnoreReturnValue
+    PastTable addPositionTable(TableDefinition table, SchemaHistory.PastCatalog past) {
+        catalogsByVersion.put(past.version(), past.catalog());
+        PastTable pastTable =
+                new PastTable(past.version(), table, createScanId(table.id(), past.version()), past.catalog());
         tables.add(pastTable);
         return pastTable;
+    }
+
+    /** Returns the id of a table whose content the {@code parts} determine. */
+    static long createScanId(long... parts) {
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        Arrays.stream(parts).forEach(hasher::putLong);
+        return hasher.hash().asLong() >>> 1;
     }
 
     private Plan bindPoint(TableSyntax.PastTable syntax) {

@@ -132,6 +132,14 @@ public final class ViewTexts {
 
     /** Returns the result of {@code pg_get_viewdef}. */
     public static String formatQuery(ViewDefinition view, BindEnvironment environment) {
+        if (view.isStream()) {
+            RelationDefinition table = environment
+                    .catalog()
+                    .findRelation(view.dependencyIds().getFirst())
+                    .orElseThrow();
+            return " SELECT * FROM %s.%s;"
+                    .formatted(Keywords.quoteIdentifier(table.schemaName()), Keywords.quoteIdentifier(table.name()));
+        }
         String sql = view.querySql();
         try {
             sql = SystemCatalog.isSystemSchema(view.schemaName())

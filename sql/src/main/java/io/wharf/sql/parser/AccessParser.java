@@ -120,7 +120,7 @@ final class AccessParser {
 
     private @Nullable Command parseOwnerChange() {
         int startIndex = tokens.getIndex();
-        if (tokens.peek(1).matchesAny(Set.of("table", "view", "sequence"))
+        if (tokens.peek(1).matchesAny(Set.of("table", "view", "sequence", "stream"))
                 ? tokens.accept("alter")
                 : tokens.isAt("alter", "materialized") && tokens.peek(2).matches("view")) {
             SchemaSyntax.ObjectKind kind = tokens.accept("alter", "materialized", "view")
@@ -221,6 +221,9 @@ final class AccessParser {
                 && !tokens.peek(1).matches(grant ? "to" : "from");
         if (namesObjectKind) {
             throw tokens.createUnsupported("a privilege on this kind of object");
+        }
+        if (tokens.isAt("stream") && tokens.peek(1).isIdentifier()) {
+            tokens.expect("stream");
         }
         boolean forSequences = !tokens.accept("table") && tokens.accept("sequence");
         List<List<String>> relationNames =

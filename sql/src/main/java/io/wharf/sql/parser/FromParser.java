@@ -127,6 +127,10 @@ final class FromParser {
             ExpressionSyntax.FunctionCall call = calls.parseCall(name);
             return new TableSyntax.FunctionTable(call, tokens.accept("with", "ordinality"), parseAlias());
         }
+        StreamParser changes = new StreamParser(tokens, expressions);
+        if (changes.isAtChanges()) {
+            return changes.parseChanges(name, this::parseAlias);
+        }
         TableSyntax table =
                 isAtPastPoint() ? parsePastTable(name, "for", true) : new TableSyntax.NamedTable(name, parseAlias());
         if (isAtPastPoint()) {

@@ -58,7 +58,8 @@ record LockingClause(QuerySyntax query, List<String> tableNames) {
                         && (item instanceof TableSyntax.DerivedTable
                                 || item instanceof TableSyntax.AliasedJoin
                                 || item instanceof TableSyntax.SampledTable
-                                || item instanceof TableSyntax.PastTable)) {
+                                || item instanceof TableSyntax.PastTable
+                                || item instanceof TableSyntax.ChangedTable)) {
                     throw WharfException.createUnsupported(
                                     "FOR UPDATE of a subquery, an aliased join, a sample or a past version")
                             .withHint("Name the tables with FOR UPDATE OF.");

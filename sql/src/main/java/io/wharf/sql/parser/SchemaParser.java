@@ -71,6 +71,9 @@ final class SchemaParser {
         if (!orReplace && !unlogged && !temporary && tokens.accept("materialized", "view")) {
             return parseMaterializedView();
         }
+        if (!unlogged && !temporary && tokens.accept("stream")) {
+            return new StreamParser(tokens, queries.getExpressionParser()).parseCreate(orReplace);
+        }
         if (!orReplace && tokens.accept("sequence")) {
             return parseSequence(temporary);
         }
@@ -127,6 +130,10 @@ final class SchemaParser {
     }
 
     private StatementSyntax parseView(SchemaSyntax.NewRelation relation, boolean orReplace) {
+        StreamParser streams = new StreamParser(tokens, queries.getExpressionParser());
+        if (streams.isAtDumpedStream()) {
+            return streams.parseDumpedStream(relation, orReplace);
+        }
         List<Identifier> columnNames = tokens.parseOptionalColumnNames();
         Set<ViewDefinition.Option> options = tokens.accept("with")
                 ? Set.copyOf(Maps.filterValues(
@@ -232,6 +239,8 @@ final class SchemaParser {
             return ObjectKind.MATERIALIZED_VIEW;
         } else if (tokens.accept("sequence")) {
             return ObjectKind.SEQUENCE;
+        } else if (tokens.accept("stream")) {
+            return ObjectKind.STREAM;
         }
         throw createUnknownObjectError(verb);
     }
@@ -252,6 +261,9 @@ final class SchemaParser {
         if (kind == ObjectKind.TABLE && !ifExists && tokens.accept("attach", "partition")) {
             return new PartitionParser(tokens, queries)
                     .parseBound(new SchemaSyntax.NewRelation(tokens.parseQualifiedName(), false, false), false, name);
+        }
+        if (kind == ObjectKind.STREAM && !ifExists && tokens.accept("advance")) {
+            return new SchemaSyntax.AdvanceStream(name);
         }
         if (kind == ObjectKind.VIEW && (tokens.isAt("set", "(") || tokens.isAt("reset", "("))) {
             return new SchemaSyntax.Alter(

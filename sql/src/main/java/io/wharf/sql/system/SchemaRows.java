@@ -113,7 +113,14 @@ final class SchemaRows {
     }
 
     private void addSecurityColumns(RelationDefinition relation, Map<String, Object> classRow) {
-        if (relation instanceof ViewDefinition view) {
+        if (relation instanceof ViewDefinition view && view.stream() != null) {
+            classRow.put(
+                    "reloptions",
+                    List.of(
+                            "stream=true",
+                            "append_only=" + view.stream().isAppendOnly(),
+                            "retention=" + view.stream().retention().toSeconds() + "s"));
+        } else if (relation instanceof ViewDefinition view) {
             List<String> options = Stream.of(ViewDefinition.Option.values())
                     .filter(option -> view.options().contains(option)
                             || (option == ViewDefinition.Option.SECURITY_BARRIER

@@ -119,6 +119,9 @@ CREATE TABLE wharf_commits (
 CREATE TABLE wharf_ownership_history (
     epoch bigint, owner_group text, owner_node text, first_version bigint, takeover_time timestamptz);
 CREATE TABLE wharf_history (retention interval, oldest_version bigint, current_version bigint);
+CREATE TABLE wharf_streams (
+    schema_name text, stream_name text, table_schema text, table_name text, append_only boolean, retention interval,
+    position_version bigint, position_time timestamptz, has_changes boolean, lag interval, stale boolean, stale_after timestamptz);
 CREATE TABLE wharf_pins (node_id text, database_name name, standing_version bigint, held_versions bigint[]);
 CREATE TABLE wharf_table_storage (
     schema_name name, table_name name, live_rows bigint DEFAULT 0, deleted_rows bigint DEFAULT 0,

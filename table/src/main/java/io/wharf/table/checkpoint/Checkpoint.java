@@ -22,6 +22,7 @@ import io.wharf.table.proto.IndexRecord;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.StateCheckpoint;
 import io.wharf.table.proto.TableCounters;
+import io.wharf.table.state.ChangePositions;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.PersistentCatalog;
@@ -81,7 +82,7 @@ public final class Checkpoint {
         }
     }
 
-    private static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous, TableChunks.Uploader uploader) {
+    static Checkpoint write(DatabaseState state, @Nullable Checkpoint previous, TableChunks.Uploader uploader) {
         Map<ByteString, ObjectReference> objectsByHash = previous == null ? Map.of() : previous.indexChunks();
         IndexChunks.ChunkStore indexChunkStore = (hash, content) -> Objects.requireNonNullElseGet(
                 objectsByHash.get(hash),
@@ -96,6 +97,7 @@ public final class Checkpoint {
         StateCheckpoint.Builder root = StateCheckpoint.newBuilder()
                 .setFormatVersion(FormatVersions.CHECKPOINT)
                 .setVersion(state.getVersion())
+                .addAllPositions(state.getPositions().encodeRecords())
                 .addAllSchemaNames(catalog.getSchemaNames());
         catalog.getComments().forEach((key, text) -> root.addComments(DefinitionEncoding.encodeComment(key, text)));
         catalog.getAccessLists()
@@ -123,7 +125,8 @@ public final class Checkpoint {
                         .forEach(chunk -> relation.addChunks(chunk.object()).addChunkHashes(chunk.hash()));
             }
         }
-        if (root.getRelationsOrBuilderList().stream().anyMatch(relation -> relation.getProjectionsCount() > 0)
+        if (root.getPositionsCount() > 0
+                || root.getRelationsOrBuilderList().stream().anyMatch(relation -> relation.getProjectionsCount() > 0)
                 || chunksByTableId.values().stream()
                         .anyMatch(chunks -> chunks.table().getTree().hasStoredSets())) {
             root.setFormatVersion(FormatVersions.LATEST_CHECKPOINT);
@@ -177,7 +180,7 @@ public final class Checkpoint {
             catalog = catalog.withAccessList(
                     AccessEncoding.decodeKey(entry.getKey()), AccessEncoding.decodeList(entry.getAccessList()));
         }
-        return state.withCatalog(catalog);
+        return state.withCatalog(catalog).withPositions(ChangePositions.decodeRecords(root.getPositionsList()));
     }
 
     public static List<ObjectReference> listChunks(StateCheckpoint root) {

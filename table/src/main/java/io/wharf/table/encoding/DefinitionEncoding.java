@@ -12,6 +12,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
+import io.wharf.data.StreamOptions;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableVariant;
 import io.wharf.data.TypeKind;
@@ -23,6 +24,7 @@ import io.wharf.table.proto.CommentRecord;
 import io.wharf.table.proto.RelationRecord;
 import io.wharf.table.proto.SchemaChangeRecord;
 import io.wharf.table.proto.TypeRecord;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +84,11 @@ public final class DefinitionEncoding {
         builder.setQuerySql(view.querySql())
                 .addAllOptions(view.options().stream().map(Enum::name).sorted().toList())
                 .addAllDependencies(Lists.transform(view.dependencies(), DefinitionEncoding::encodeDependency));
+        if (view.stream() != null) {
+            builder.getStreamBuilder()
+                    .setIsAppendOnly(view.stream().isAppendOnly())
+                    .setRetentionSeconds(view.stream().retention().toSeconds());
+        }
     }
 
     private static @Nullable TableVariant decodeVariant(RelationRecord.Table table) {
@@ -152,7 +159,12 @@ public final class DefinitionEncoding {
                 Map.copyOf(relation.getCommentsMap()),
                 view.getOptionsList().stream()
                         .map(ViewDefinition.Option::valueOf)
-                        .collect(Collectors.toUnmodifiableSet()));
+                        .collect(Collectors.toUnmodifiableSet()),
+                view.hasStream()
+                        ? new StreamOptions(
+                                view.getStream().getIsAppendOnly(),
+                                Duration.ofSeconds(view.getStream().getRetentionSeconds()))
+                        : null);
     }
 
     private static void encodeTable(TableDefinition table, RelationRecord.Table.Builder builder) {

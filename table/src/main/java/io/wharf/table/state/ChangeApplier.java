@@ -24,6 +24,7 @@ import io.wharf.table.projection.state.ProjectionWrites;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.IndexEdit;
+import io.wharf.table.proto.PositionEdit;
 import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
@@ -60,6 +61,10 @@ public final class ChangeApplier {
                     .orElseThrow(() -> new WharfException(
                             SqlState.DATA_CORRUPTED,
                             "commit folds sets that table %d does not have".formatted(fold.getTableId()))));
+        }
+        for (PositionEdit edit : changes.getPositionEditsList()) {
+            state = state.withPositions(
+                    state.getPositions().applyEdit(edit, original.findTableState(edit.getTableId())));
         }
         for (long tableId : changes.getSealedTableIdsList()) {
             TableState table = state.findTableState(tableId);

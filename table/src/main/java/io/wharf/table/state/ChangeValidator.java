@@ -15,6 +15,7 @@ import io.wharf.table.projection.state.ProjectionEdits;
 import io.wharf.table.projection.state.ProjectionWrites;
 import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.IndexEdit;
+import io.wharf.table.proto.PositionEdit;
 import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.Rewrite;
@@ -62,6 +63,12 @@ public final class ChangeValidator {
         for (Rewrite rewrite : changes.getRewritesList()) {
             if (!areInputsPresent(altered.getTableState(rewrite.getTableId()), rewrite.getInputsList())) {
                 return new ChangeCheck.Conflict("concurrent rewrite of the same segments");
+            }
+        }
+        for (PositionEdit edit : changes.getPositionEditsList()) {
+            ChangeCheck check = ChangePositions.checkEdit(state, altered, edit);
+            if (!(check instanceof ChangeCheck.Valid)) {
+                return check;
             }
         }
         for (Fold fold : changes.getFoldsList()) {

@@ -44,9 +44,15 @@ public final class DatabaseState implements DatabaseSnapshot {
     /** By table id, the database and the version of each table from {@link #importTable}. */
     private final PMap<Long, UploadScope> importedScopes;
 
+    private final ChangePositions positions;
+
     private DatabaseState(
-            UploadScope scope, PersistentCatalog catalog, PMap<Long, TableState> tables, SegmentSizes sizes) {
-        this(scope, catalog, tables, sizes, HashTreePMap.empty());
+            UploadScope scope,
+            PersistentCatalog catalog,
+            PMap<Long, TableState> tables,
+            SegmentSizes sizes,
+            ChangePositions positions) {
+        this(scope, catalog, tables, sizes, positions, HashTreePMap.empty());
     }
 
     private DatabaseState(
@@ -54,7 +60,9 @@ public final class DatabaseState implements DatabaseSnapshot {
             PersistentCatalog catalog,
             PMap<Long, TableState> tables,
             SegmentSizes sizes,
+            ChangePositions positions,
             PMap<Long, UploadScope> importedScopes) {
+        this.positions = positions;
         this.importedScopes = importedScopes;
         this.scope = scope;
         this.catalog = catalog;
@@ -72,7 +80,8 @@ public final class DatabaseState implements DatabaseSnapshot {
                 new UploadScope(storage, databasePrefix, 0),
                 PersistentCatalog.EMPTY.createSchema(DEFAULT_SCHEMA_NAME),
                 HashTreePMap.empty(),
-                SegmentSizes.EMPTY);
+                SegmentSizes.EMPTY,
+                ChangePositions.NONE);
     }
 
     @Override
@@ -100,7 +109,12 @@ public final class DatabaseState implements DatabaseSnapshot {
     DatabaseState importTable(DatabaseState source, TableState table) {
         long tableId = table.getDefinition().id();
         return new DatabaseState(
-                scope, catalog, tables.plus(tableId, table), sizes, importedScopes.plus(tableId, source.scope));
+                scope,
+                catalog,
+                tables.plus(tableId, table),
+                sizes,
+                positions,
+                importedScopes.plus(tableId, source.scope));
     }
 
     @Override
@@ -177,7 +191,7 @@ public final class DatabaseState implements DatabaseSnapshot {
 
     public DatabaseState withVersion(long version) {
         return new DatabaseState(
-                new UploadScope(scope.storage(), scope.databasePrefix(), version), catalog, tables, sizes);
+                new UploadScope(scope.storage(), scope.databasePrefix(), version), catalog, tables, sizes, positions);
     }
 
     /** Decides, without I/O, whether {@code changes} may be applied. They come from an ancestor of this state. */
@@ -326,7 +340,21 @@ public final class DatabaseState implements DatabaseSnapshot {
     }
 
     public DatabaseState withCatalog(PersistentCatalog newCatalog) {
-        return new DatabaseState(scope, newCatalog, tables, sizes);
+        return new DatabaseState(scope, newCatalog, tables, sizes, positions);
+    }
+
+    public ChangePositions getPositions() {
+        return positions;
+    }
+
+    public DatabaseState withPositions(ChangePositions newPositions) {
+        return new DatabaseState(scope, catalog, tables, sizes, newPositions);
+    }
+
+    /** Returns this version with its catalog and the table {@code tableId}, so that it retains no other rows. */
+    public DatabaseState selectTable(long tableId) {
+        return new DatabaseState(scope, catalog, HashTreePMap.empty(), SegmentSizes.EMPTY, ChangePositions.NONE)
+                .withTable(getTableState(tableId));
     }
 
     public DatabaseState withTable(TableState table) {
@@ -338,6 +366,7 @@ public final class DatabaseState implements DatabaseSnapshot {
                 sizes.replaceTree(getTree(tableId), table.getTree())
                         .replaceProjections(getProjections(tableId), table.getProjections())
                         .addMetadataBytes(table.getIndexes().computeHeapBytes() - computeIndexHeapBytes(tableId)),
+                positions,
                 importedScopes);
     }
 
@@ -392,7 +421,8 @@ public final class DatabaseState implements DatabaseSnapshot {
                         tables.minus(relationId),
                         sizes.replaceTree(getTree(relationId), SegmentTree.EMPTY)
                                 .replaceProjections(getProjections(relationId), TableProjections.NONE)
-                                .addMetadataBytes(-computeIndexHeapBytes(relationId)));
+                                .addMetadataBytes(-computeIndexHeapBytes(relationId)),
+                        positions.removeRelation(relationId));
             default -> this;
         };
     }

@@ -2,6 +2,7 @@ package io.wharf.table.state;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -15,6 +16,7 @@ import io.wharf.data.RowPolicy;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
+import io.wharf.data.StreamOptions;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
 import io.wharf.data.TypeDefinition;
@@ -179,7 +181,8 @@ public final class PersistentCatalog implements SchemaCatalog {
             case SchemaChange.CreateRelation create -> addRelation(create.definition(), 0);
             case SchemaChange.AlterRelation alter ->
                 removeDependentEntries(alter.definition().id(), alter.definition())
-                        .replaceRelation(alter.definition());
+                        .replaceRelation(alter.definition())
+                        .updateStreamColumns(alter.definition());
             case SchemaChange.DropRelation drop ->
                 removeDependentEntries(drop.relationId(), null)
                         .removeRelation(drop.relationId())
@@ -362,6 +365,19 @@ public final class PersistentCatalog implements SchemaCatalog {
 
     private PersistentCatalog replaceRelation(RelationDefinition relation) {
         return removeRelation(relation.id()).addRelation(relation, getDefinitionVersion(relation.id()) + 1);
+    }
+
+    /** The columns of a stream follow those of its table. */
+    private PersistentCatalog updateStreamColumns(RelationDefinition altered) {
+        PersistentCatalog result = this;
+        for (ViewDefinition view : Iterables.filter(relationsById.values(), ViewDefinition.class)) {
+            if (view.stream() != null && altered instanceof TableDefinition table && view.readsRelation(table.id())) {
+                result = result.removeRelation(view.id())
+                        .addRelation(
+                                view.withColumns(StreamOptions.listColumns(table)), getDefinitionVersion(view.id()));
+            }
+        }
+        return result;
     }
 
     private PersistentCatalog removeRelation(long relationId) {

@@ -84,14 +84,7 @@ public final class RowDifference {
     private static long[] subtractRows(TableState table, TableState other) {
         LongArrayList addresses = new LongArrayList();
         for (TableSegment segment : table.getTree().subtractTree(other.getTree())) {
-            TableSegment counterpart = other.getTree().findSegment(segment.getFirstRowId());
-            int commonRowCount = counterpart == null ? 0 : countCommonRows(segment, counterpart, table.getDefinition());
-            IntArrayList positions = counterpart != null && commonRowCount > 0
-                    ? SegmentDifferences.subtractByPosition(segment, counterpart, commonRowCount)
-                    : SegmentDifferences.subtractByRowId(
-                            segment,
-                            SegmentDifferences.collectCommittedIds(
-                                    other.getTree().listSegments(segment.getFirstRowId(), segment.getEndRowId())));
+            IntArrayList positions = subtractSegment(segment, table.getDefinition(), other);
             positions.forEach((int position) -> addresses.add(segment.getFirstRowId() + position));
             if (addresses.size() > MAX_ROW_COUNT) {
                 throw TableErrors.createSerializationFailure("concurrent changes of over %d rows of table \"%s\""
@@ -101,6 +94,18 @@ public final class RowDifference {
         long[] sorted = addresses.toLongArray();
         Arrays.sort(sorted);
         return sorted;
+    }
+
+    /** Returns the ascending positions of the rows that are live in {@code segment} of {@code table}, and not in {@code other}. */
+    static IntArrayList subtractSegment(TableSegment segment, TableDefinition table, TableState other) {
+        TableSegment counterpart = other.getTree().findSegment(segment.getFirstRowId());
+        int commonRowCount = counterpart == null ? 0 : countCommonRows(segment, counterpart, table);
+        return counterpart != null && commonRowCount > 0
+                ? SegmentDifferences.subtractByPosition(segment, counterpart, commonRowCount)
+                : SegmentDifferences.subtractByRowId(
+                        segment,
+                        SegmentDifferences.collectCommittedIds(
+                                other.getTree().listSegments(segment.getFirstRowId(), segment.getEndRowId())));
     }
 
     /** Returns the number of leading positions that hold the same row in both segments. */

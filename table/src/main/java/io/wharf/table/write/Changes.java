@@ -14,9 +14,11 @@ import io.wharf.table.index.TableIndexes;
 import io.wharf.table.partial.BaseFiles;
 import io.wharf.table.projection.state.ProjectionEdits;
 import io.wharf.table.projection.state.ProjectionWrites;
+import io.wharf.table.proto.ChangePosition;
 import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.proto.PositionEdit;
 import io.wharf.table.proto.RelationRecord;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SchemaChangeRecord;
@@ -151,11 +153,26 @@ public final class Changes {
             }
             versions.addAll(write.getBaseVersionsList());
         }
+        listNewImages(changes).forEach(position -> versions.add(position.getVersion()));
         return versions;
+    }
+
+    /** Returns the positions whose images {@code changes} have uploaded. An image shares the objects of its version. */
+    public static List<ChangePosition> listNewImages(TransactionChanges changes) {
+        return changes.getPositionEditsCount() == 0
+                ? List.of()
+                : changes.getPositionEditsList().stream()
+                        .filter(edit -> edit.getReplacement().hasImage()
+                                && !edit.getReplacement()
+                                        .getImage()
+                                        .equals(edit.getExpected().getImage()))
+                        .map(PositionEdit::getReplacement)
+                        .toList();
     }
 
     private static List<ObjectReference> listObjects(TransactionChanges changes, boolean includesShared) {
         List<ObjectReference> objects = new ArrayList<>();
+        listNewImages(changes).forEach(position -> objects.add(position.getImage()));
         for (TableWrite write : changes.getWritesList()) {
             for (SegmentRecord file : write.getFilesList()) {
                 if (includesShared || !file.hasSourceVersion()) {
@@ -264,7 +281,7 @@ public final class Changes {
     /** Builds {@code changes} with the lowest format version that has all of their parts. */
     public static TransactionChanges finishCommit(TransactionChanges.Builder changes) {
         return changes.setFormatVersion(
-                        hasProjections(changes) || hasStoredSets(changes)
+                        hasProjections(changes) || hasStoredSets(changes) || changes.getPositionEditsCount() > 0
                                 ? FormatVersions.LATEST_TRANSACTION_CHANGES
                                 : FormatVersions.TRANSACTION_CHANGES)
                 .build();

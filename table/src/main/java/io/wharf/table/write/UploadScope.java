@@ -30,7 +30,7 @@ public record UploadScope(TableStorage storage, String databasePrefix, long vers
         return createKey("data", extension);
     }
 
-    StoredSetWriter openSetWriter() {
+    public StoredSetWriter openSetWriter() {
         return new StoredSetWriter(content -> storage.createObject(createDataKey("sets"), output -> {
             output.write(content.array(), content.arrayOffset() + content.position(), content.remaining());
             return 0;

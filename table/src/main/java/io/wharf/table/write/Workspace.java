@@ -25,6 +25,7 @@ import io.wharf.table.partial.BaseUsage;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.projection.state.StagedWrite;
+import io.wharf.table.proto.ChangePosition;
 import io.wharf.table.proto.RelationPrecondition;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
@@ -32,6 +33,7 @@ import io.wharf.table.reference.ConcurrentReferences;
 import io.wharf.table.reference.KeptOrphans;
 import io.wharf.table.reference.ReferenceSnapshot;
 import io.wharf.table.reference.StepKeys;
+import io.wharf.table.state.ChangePositions;
 import io.wharf.table.state.ChangeValidator;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
@@ -74,6 +76,7 @@ public final class Workspace {
     private final PVector<SchemaChange> schemaChanges;
     private final PMap<Long, StagedTable> stagedTables;
     private final ReadGuards guards;
+    private final StagedPositions positions;
 
     private Workspace(
             UploadScope scope,
@@ -81,7 +84,9 @@ public final class Workspace {
             DatabaseState view,
             PVector<SchemaChange> schemaChanges,
             PMap<Long, StagedTable> stagedTables,
-            ReadGuards guards) {
+            ReadGuards guards,
+            StagedPositions positions) {
+        this.positions = positions;
         this.scope = scope;
         this.base = base;
         this.view = view;
@@ -92,7 +97,13 @@ public final class Workspace {
 
     public static Workspace begin(DatabaseState state) {
         return new Workspace(
-                state.getUploadScope(), state, state, TreePVector.empty(), HashTreePMap.empty(), ReadGuards.EMPTY);
+                state.getUploadScope(),
+                state,
+                state,
+                TreePVector.empty(),
+                HashTreePMap.empty(),
+                ReadGuards.EMPTY,
+                StagedPositions.EMPTY);
     }
 
     /** Returns the state against which the changes were last validated. */
@@ -106,7 +117,7 @@ public final class Workspace {
     }
 
     public boolean hasChanges() {
-        return !schemaChanges.isEmpty() || !stagedTables.isEmpty();
+        return !schemaChanges.isEmpty() || !stagedTables.isEmpty() || !positions.isEmpty();
     }
 
     public boolean changesTable(long tableId) {
@@ -184,7 +195,7 @@ public final class Workspace {
     /** Lets several statements together have {@code factor} times the inline rows and deletes that one may have. */
     public Workspace withInlineFactor(int factor) {
         UploadScope newScope = new UploadScope(scope.storage(), scope.databasePrefix(), scope.version(), factor);
-        return new Workspace(newScope, base, view, schemaChanges, stagedTables, guards);
+        return new Workspace(newScope, base, view, schemaChanges, stagedTables, guards, positions);
     }
 
     /** Returns about how many more rows of the table, like those staged so far, can be updated before a file is uploaded. */
@@ -237,7 +248,14 @@ public final class Workspace {
                         newView.getTableState(table.id())));
             }
         }
-        return new Workspace(scope, base, newView, schemaChanges.plusAll(changes), staged, guards);
+        return new Workspace(
+                scope,
+                base,
+                newView,
+                schemaChanges.plusAll(changes),
+                staged,
+                guards,
+                positions.retainRelations(newView));
     }
 
     /**
@@ -318,7 +336,13 @@ public final class Workspace {
                 StepKeys.EMPTY,
                 source.getStagedTable(sourceId).baseVersions().plus(source.base.getVersion()));
         Workspace sharing = new Workspace(
-                scope, base, view.withTable(target), schemaChanges, stagedTables.plus(targetId, staged), guards);
+                scope,
+                base,
+                view.withTable(target),
+                schemaChanges,
+                stagedTables.plus(targetId, staged),
+                guards,
+                positions);
         try (TableWriter writer = sharing.openWriter(targetId, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             writer.assumeVacantKeys();
             writer.skipUniqueChecks();
@@ -349,7 +373,28 @@ public final class Workspace {
     }
 
     private Workspace withGuards(ReadGuards newGuards) {
-        return new Workspace(scope, base, view, schemaChanges, stagedTables, newGuards);
+        return new Workspace(scope, base, view, schemaChanges, stagedTables, newGuards, positions);
+    }
+
+    /** Returns the position {@code key} with this workspace's moves. */
+    public @Nullable ChangePosition findPosition(ChangePositions.Key key) {
+        StagedPositions.Move move = positions.moves().get(key);
+        return move == null
+                ? base.getPositions().findPosition(key)
+                : move.target().encodePosition();
+    }
+
+    /** Returns the target of this workspace's last move of the position {@code key}. */
+    public @Nullable PositionTarget findPositionTarget(ChangePositions.Key key) {
+        StagedPositions.Move move = positions.moves().get(key);
+        return move == null ? null : move.target();
+    }
+
+    /** Makes the commit move or create the position {@code key}. It fails with 40001 if another transaction moves it after the base. */
+    public Workspace movePosition(ChangePositions.Key key, PositionTarget target) {
+        StagedPositions moved = positions.addMove(base, key, target);
+        moved.uploadImages(base);
+        return new Workspace(scope, base, view, schemaChanges, stagedTables, guards, moved);
     }
 
     /**
@@ -418,6 +463,7 @@ public final class Workspace {
     public TransactionChanges toChanges(ProjectionDeltas deltas) {
         TransactionChanges.Builder changes = encodePreconditions();
         guards.encodePartitions(base, changes);
+        changes.addAllPositionEdits(positions.encodeEdits());
         schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
         stagedTables.forEach((tableId, staged) -> staged.encodeWrite(
                         base.findTableState(tableId), view.getTableState(tableId))
@@ -456,6 +502,7 @@ public final class Workspace {
             return this;
         }
         DatabaseState newView = rebaseSchemaChanges(newer);
+        positions.checkPositions(newer, newView);
         Map<Long, TableRebase> rebases = new HashMap<>(2);
         for (Map.Entry<Long, StagedTable> entry : stagedTables.entrySet()) {
             long tableId = entry.getKey();
@@ -477,7 +524,8 @@ public final class Workspace {
             newView = newView.withTable(table);
         }
         createReferences().checkRebase(newer, newView);
-        Workspace result = new Workspace(scope, newer, newView, schemaChanges, stagedTables, guards);
+        positions.uploadImages(newer);
+        Workspace result = new Workspace(scope, newer, newView, schemaChanges, stagedTables, guards, positions);
         for (Map.Entry<Long, TableRebase> entry : rebases.entrySet()) {
             result = result.finishRebase(entry.getKey(), entry.getValue());
         }
@@ -575,7 +623,7 @@ public final class Workspace {
 
     /** Throws 40001 if DDL in {@code newer} conflicts with the changes, or a table of {@link #recordRead} has changed. */
     public void checkPreconditions(DatabaseState newer) {
-        DatabaseState _ = rebaseSchemaChanges(newer);
+        positions.checkPositions(newer, rebaseSchemaChanges(newer));
     }
 
     private DatabaseState rebaseSchemaChanges(DatabaseState newer) {
@@ -677,7 +725,13 @@ public final class Workspace {
     Workspace withStagedTable(TableState table, StagedTable staged) {
         long tableId = table.getDefinition().id();
         return new Workspace(
-                scope, base, view.withTable(table), schemaChanges, stagedTables.plus(tableId, staged), guards);
+                scope,
+                base,
+                view.withTable(table),
+                schemaChanges,
+                stagedTables.plus(tableId, staged),
+                guards,
+                positions);
     }
 
     Set<Long> listStagedTableIds() {
