@@ -52,7 +52,7 @@ final class WarmupClient implements AutoCloseable {
         int rowCount = random.nextInt(30) == 0 ? 400 : 1 << random.nextInt(5);
         boolean inTransactionBlock = random.nextInt(4) == 0;
         connection.setAutoCommit(!inTransactionBlock);
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(12)) {
             case 0, 1 -> {
                 boolean csv = random.nextBoolean();
                 copyRows("facts", formatRows(allocateIds(rowCount), csv), csv);
@@ -65,6 +65,11 @@ final class WarmupClient implements AutoCloseable {
                         ON_CONFLICT);
             case 6, 7 -> insertRows("wide AS facts", chooseWideIds(rowCount), ON_CONFLICT + ", " + chooseIncrement());
             case 8 -> updateWideRows(chooseWideIds(rowCount));
+            case 9, 10 ->
+                insertRows(
+                        "history AS facts",
+                        LongStream.generate(this::chooseId).limit(rowCount).distinct(),
+                        ON_CONFLICT);
             default -> runTemplate(WRITES);
         }
         connection.setAutoCommit(true);

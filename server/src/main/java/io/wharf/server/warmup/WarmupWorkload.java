@@ -65,6 +65,10 @@ public final class WarmupWorkload {
             bulkRows = client.formatRows(LongStream.range(0, BULK_ROW_COUNT), false);
             client.copyRows("facts", bulkRows, false);
             client.runStatement("INSERT INTO wide SELECT * FROM facts WHERE id < " + WIDE_ROW_COUNT);
+            client.runStatement("INSERT INTO history SELECT "
+                    + WarmupColumn.joinColumns(column ->
+                            column == WarmupColumn.CREATED ? "created - id * interval '1 minute'" : column.name())
+                    + " FROM facts");
         }
         List<Callable<Boolean>> clients = new ArrayList<>();
         for (int index = 0; index < WRITER_COUNT; index++) {
@@ -86,10 +90,16 @@ public final class WarmupWorkload {
     }
 
     private static void createTables(WarmupClient client) throws SQLException, IOException {
-        for (String tableName : List.of("facts", "staged")) {
+        for (String tableName : List.of("facts", "staged", "history")) {
             client.runStatement("CREATE TABLE " + tableName + " ("
                     + WarmupColumn.joinColumns(WarmupColumn::formatDefinition) + ")");
         }
+        for (String keys : List.of("parent, created", "created")) {
+            client.runStatement(
+                    "CREATE INDEX ON history USING projection (" + keys + ") INCLUDE (id, parent)"
+                            + " WITH (groups = 'label; kind; quantity', measures = 'sum(amount), sum(quantity), max(quantity)')");
+        }
+        client.runStatement("CREATE INDEX ON history (note)");
         client.runStatement("CREATE TABLE wide (" + WarmupColumn.joinColumns(WarmupColumn::formatDefinition)
                 + IntStream.range(0, WIDE_COUNTER_COUNT)
                         .mapToObj(", counter%d integer DEFAULT 0"::formatted)

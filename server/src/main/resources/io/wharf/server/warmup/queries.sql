@@ -24,3 +24,16 @@ SELECT kind, quantity, count(*), sum(ratio) FROM facts WHERE created >= :created
 SELECT p.category, count(*), sum(f.amount) FROM facts f JOIN parents p ON p.id = f.parent WHERE f.created >= :created GROUP BY 1 ORDER BY 1
 SELECT l.title, p.name, count(*), sum(f.quantity * f.total) FROM facts f JOIN parents p ON p.id = f.parent LEFT JOIN labels l USING (label) WHERE f.parent = :parent GROUP BY 1, 2 ORDER BY 3 DESC, 1 LIMIT 5
 SELECT name, (SELECT max(created) FROM facts WHERE parent = p.id) FROM parents p WHERE id = :parent
+-- The projections and the B-tree of history serve these.
+SELECT id, label, amount, created FROM history WHERE note = :note
+SELECT count(*), sum(amount), avg(quantity), max(quantity) FROM history WHERE parent = :parent AND created >= now() - (:quantity || ' hours')::interval
+SELECT label, count(*), sum(amount) FROM history WHERE parent = :parent AND created >= :created::timestamptz - interval '30 days' AND created < :created GROUP BY label ORDER BY label
+SELECT count(*) FILTER (WHERE label = 'label 1'), sum(CASE WHEN label = 'label 2' THEN amount ELSE 0 END) FROM history WHERE parent = :parent AND created >= now() - interval '20 days'
+SELECT date_trunc('day', created), count(*), sum(amount) FROM history WHERE parent = :parent AND created >= now() - interval '30 days' GROUP BY 1 ORDER BY 1
+SELECT l.title, count(*), sum(h.amount) FROM history h JOIN labels l USING (label) WHERE h.parent = :parent AND h.created >= now() - interval '30 days' GROUP BY 1 ORDER BY 1
+SELECT id, created, label, amount FROM history WHERE parent = :parent AND created >= now() - interval '30 days' ORDER BY created DESC LIMIT 20
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY quantity), count(*) FROM history WHERE parent = :parent AND created >= now() - interval '3 days'
+SELECT count(*), sum(amount), avg(quantity), max(quantity) FROM history WHERE kind = :kind AND created >= now() - :parent * interval '10 minutes'
+SELECT label, count(*), sum(amount) FROM history WHERE created >= now() - :parent * interval '10 minutes' AND created < :created GROUP BY label ORDER BY label
+SELECT date_trunc('hour', created), count(*), sum(amount) FROM history WHERE kind = :kind AND created >= now() - :parent * interval '1 minute' GROUP BY 1 ORDER BY 1
+SELECT p.name, count(*), sum(h.amount) FROM history h JOIN parents p ON p.id = h.quantity WHERE h.created >= now() - :parent * interval '10 minutes' GROUP BY 1 ORDER BY 3 DESC LIMIT 10
