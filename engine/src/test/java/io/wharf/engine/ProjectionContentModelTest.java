@@ -149,7 +149,13 @@ class ProjectionContentModelTest extends EngineTestBase {
 
     private void writeLargeChange(TestSession session) {
         String selection = " WHERE id %% %d = %d".formatted(random.nextBoolean() ? 19 : 3, random.nextInt(3));
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(8)) {
+            case 6, 7 -> {
+                session.execute(
+                        "DELETE FROM parcels WHERE created BETWEEN timestamp '2027-01-01' + interval '%d min' AND '2027-01-01 %02d:00'"
+                                .formatted(random.nextInt(2), 4 + random.nextInt(12)));
+                insertRows(session, random.nextBoolean() ? 20 : 600);
+            }
             case 0 -> insertRows(session, 200 + random.nextInt(1200));
             case 1 -> session.execute("DELETE FROM parcels" + selection + " AND id % 2 = 0");
             case 2 -> session.execute("UPDATE parcels SET other = id" + selection);

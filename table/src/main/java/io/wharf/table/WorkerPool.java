@@ -70,6 +70,15 @@ public final class WorkerPool implements Executor, AutoCloseable {
         }
     }
 
+    /** Like {@link #mapInParallel}. The cancellation of the caller also ends the waits of the running tasks. */
+    public <T, R> List<R> mapCancellably(List<T> inputs, Function<T, R> function) {
+        return mapInParallel(
+                inputs.stream()
+                        .map(input -> Cancellation.propagateCancellation(() -> function.apply(input)))
+                        .toList(),
+                Supplier::get);
+    }
+
     @Override
     public void close() {
         executor.shutdown();

@@ -30,6 +30,7 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.RangeDeletes;
 import io.wharf.table.write.Workspace;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -100,24 +101,7 @@ public class ProjectionStateTest {
                 assertEqualToScan(database.head.applyChanges(stageWrite(random).toChanges()));
                 database.commitWorkspace(stageWrite(random));
             }
-            prepareEdit(random).ifPresent(edit -> delayed.add(edit.get()));
-            while (!delayed.isEmpty() && random.nextInt(5) < (delayed.size() > 4 ? 4 : 2)) {
-                int index = random.nextInt(delayed.size());
-                // A request whose reply is lost may arrive twice.
-                TransactionChanges edit = random.nextInt(4) == 0 ? delayed.get(index) : delayed.remove(index);
-                if (database.head.checkChanges(edit) instanceof ChangeCheck.Valid) {
-                    database.commitChanges(edit);
-                    assertEqualToScan(database.head);
-                }
-            }
-            if (random.nextInt(25) == 0) {
-                ProjectionBuild build = getProjection().getBuild();
-                database.head = Checkpoint.readState(
-                        database.storage,
-                        TestDatabase.PREFIX,
-                        Checkpoint.write(database.head, null).getRoot());
-                assertThat(getProjection().getBuild()).isEqualTo(build);
-            }
+            runEdits(random, delayed);
         }
         completeBuild();
         assertThat(findReader(database.head)).isPresent();
@@ -162,6 +146,120 @@ public class ProjectionStateTest {
         }
         assertThat(joinCount).isPositive();
         assertThat(getProjection().listRunIds()).containsExactly(merge.outputId());
+    }
+
+    @Test
+    void discardsTheStagedSharesOfAMergeAtATimeFloor() {
+        completeBuild();
+        for (int commit = 0; commit < 3; commit++) {
+            int firstKey = KEY_COUNT + commit;
+            database.commitRows(LongStream.range(0, 3000).map(row -> firstKey + 3 * row));
+        }
+        RunMergePolicy.Merge merge = RunMergePolicy.Merge.create(getProjection().listRunIds());
+        boolean hasFloor = false;
+        for (int rank = 0; getProjection().findMergeStep(merge).isPresent(); rank = 1 - rank) {
+            Optional<TransactionChanges> edit = getProjection()
+                    .findMergeStep(merge, new WorkShare(rank, 2))
+                    .flatMap(MergeStep::writer)
+                    .map(writer -> writer.apply(Runnable::run));
+            edit.ifPresent(database::commitChanges);
+            if (!hasFloor
+                    && edit.isPresent()
+                    && edit.get().getProjectionEdits(0).hasMergeShare()) {
+                ColumnRange range = new ColumnRange(PLAIN.getColumnById(1), 1000, 90_000);
+                database.commitWorkspace(new RangeDeletes(database.beginTransaction(), TABLE_ID, range)
+                        .deleteRows()
+                        .workspace());
+                hasFloor = true;
+            }
+            assertEqualToScan(database.head);
+        }
+        assertThat(hasFloor).isTrue();
+    }
+
+    /** Each delete of the oldest rows commits after other writes and edits, and is validated again only if the owner asks for it. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void equalsTheTableWithTimeFloors(long seed) {
+        Random random = new Random(seed);
+        List<TransactionChanges> delayed = new ArrayList<>();
+        int floorCount = 0;
+        for (int round = 0; round < 30; round++) {
+            database.commitWorkspace(stageWrite(random, 0, 300));
+            runEdits(random, delayed);
+            ColumnRange range =
+                    new ColumnRange(PLAIN.getColumnById(1), random.nextInt(3) * 20L, 300 + random.nextInt(600));
+            Workspace workspace = new RangeDeletes(database.beginTransaction(), TABLE_ID, range)
+                    .deleteRows()
+                    .workspace();
+            ProjectionDeltas deltas = new ProjectionDeltas();
+            for (int attempt = 0; workspace.hasChanges(); attempt++) {
+                workspace = random.nextBoolean() ? workspace : insertLateRows(workspace, random, 3);
+                TransactionChanges changes = workspace.toChanges(deltas);
+                for (int step = attempt < 2 ? random.nextInt(3) : 0; step > 0; step--) {
+                    commitLateWrite(random, range);
+                    IntStream.range(0, random.nextInt(3)).forEach(_ -> runEdits(random, delayed));
+                }
+                if (database.head.checkChanges(changes) instanceof ChangeCheck.Valid && random.nextInt(4) > 0) {
+                    floorCount += changes.getWrites(0).getProjectionDelta().getFloorsCount();
+                    database.commitChanges(changes);
+                    break;
+                }
+                workspace = workspace.rebase(database.head);
+            }
+            assertEqualToScan(database.head);
+            runEdits(random, delayed);
+        }
+        completeBuild();
+        assertEqualToScan(database.head);
+        assertThat(floorCount).isGreaterThan(10);
+    }
+
+    /** Inserts rows with any time, or deletes some that a delete of {@code range} leaves. */
+    private void commitLateWrite(Random random, ColumnRange range) {
+        Workspace workspace = database.beginTransaction();
+        switch (random.nextInt(6)) {
+            case 0 -> database.commitWorkspace(insertLateRows(workspace, random, 300));
+            case 1 -> database.commitChanges(database.prepareFlush());
+            case 2 ->
+                database.commitWorkspace(
+                        new RangeDeletes(workspace, TABLE_ID, new ColumnRange(range.column(), -1, range.minimum() - 1))
+                                .deleteRows()
+                                .workspace());
+            default -> database.commitWorkspace(insertLateRows(workspace, random, 5));
+        }
+    }
+
+    private static Workspace insertLateRows(Workspace workspace, Random random, int rowCount) {
+        return insertRows(
+                workspace,
+                RowBatch.of(
+                        PLAIN.getColumnTypes(),
+                        random.longs(rowCount, KEY_COUNT + 1000, Long.MAX_VALUE)
+                                .mapToObj(key -> List.of(key, key % 1000))
+                                .toList()));
+    }
+
+    /** Prepares an edit, commits some of the {@code delayed} ones, and sometimes continues from a checkpoint. */
+    private void runEdits(Random random, List<TransactionChanges> delayed) {
+        prepareEdit(random).ifPresent(edit -> delayed.add(edit.get()));
+        while (!delayed.isEmpty() && random.nextInt(5) < (delayed.size() > 4 ? 4 : 2)) {
+            int index = random.nextInt(delayed.size());
+            // A request whose reply is lost may arrive twice.
+            TransactionChanges edit = random.nextInt(4) == 0 ? delayed.get(index) : delayed.remove(index);
+            if (database.head.checkChanges(edit) instanceof ChangeCheck.Valid) {
+                database.commitChanges(edit);
+                assertEqualToScan(database.head);
+            }
+        }
+        if (random.nextInt(25) == 0) {
+            ProjectionBuild build = getProjection().getBuild();
+            database.head = Checkpoint.readState(
+                    database.storage,
+                    TestDatabase.PREFIX,
+                    Checkpoint.write(database.head, null).getRoot());
+            assertThat(getProjection().getBuild()).isEqualTo(build);
+        }
     }
 
     @Test
@@ -261,7 +359,10 @@ public class ProjectionStateTest {
     /** Deletes a range of keys, and inserts some of them with another value. */
     private Workspace stageWrite(Random random) {
         long firstKey = random.nextInt(KEY_COUNT);
-        long endKey = firstKey + 1 + random.nextInt(random.nextInt(8) == 0 ? 300 : 35);
+        return stageWrite(random, firstKey, firstKey + 1 + random.nextInt(random.nextInt(8) == 0 ? 300 : 35));
+    }
+
+    private Workspace stageWrite(Random random, long firstKey, long endKey) {
         List<List<Long>> rows = LongStream.range(firstKey, endKey)
                 .filter(key -> key == firstKey || random.nextInt(10) > 0)
                 .mapToObj(key -> List.of(key, (long) random.nextInt(1000)))

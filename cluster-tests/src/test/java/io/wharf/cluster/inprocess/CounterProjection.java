@@ -22,22 +22,31 @@ public final class CounterProjection {
 
     public static Workspace stageCreation(DatabaseState state) {
         TableDefinition table = state.getTable(CounterTable.TABLE_ID).getDefinition();
+        return Workspace.begin(state).applySchemaChanges(List.of(new SchemaChange.AlterRelation(addProjection(table))));
+    }
+
+    /** {@code table} has the columns of a {@link CounterTable}. */
+    public static TableDefinition addProjection(TableDefinition table) {
         List<Integer> columnIds = List.of(1, 2);
         IndexDefinition index = new IndexDefinition(
-                        "by_value",
+                        table.name() + "_by_value",
                         ProjectionDefinition.METHOD,
                         List.of(IndexDefinition.Key.createValue(2, null)),
                         List.of(1),
                         null,
                         columnIds)
                 .withProjection(new ProjectionDefinition(List.of(), List.of(), 0), columnIds);
-        return Workspace.begin(state)
-                .applySchemaChanges(List.of(new SchemaChange.AlterRelation(table.withIndexes(List.of(index)))));
+        return table.withIndexes(List.of(index));
     }
 
     /** Reads the values by id, and fails if an id has two entries. Returns empty unless the table has a complete projection. */
     public static Optional<Map<Long, Long>> readCounters(DatabaseState state) {
-        TableSnapshot table = state.getTable(CounterTable.TABLE_ID);
+        return readValues(state, CounterTable.TABLE_ID);
+    }
+
+    /** Like {@link #readCounters(DatabaseState)}, for any table of {@link #addProjection}. */
+    public static Optional<Map<Long, Long>> readValues(DatabaseState state, long tableId) {
+        TableSnapshot table = state.getTable(tableId);
         return ProjectionLayout.listLayouts(table.getDefinition()).stream()
                 .findFirst()
                 .flatMap(layout -> ProjectionAccess.findReader(state, table, layout))

@@ -2,6 +2,7 @@ package io.wharf.cluster.simulation;
 
 import com.google.common.base.Ticker;
 import io.wharf.catalog.NodeAddress;
+import io.wharf.cluster.inprocess.CounterTable;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.node.ClusterClock;
 import io.wharf.commit.node.CommitEnvironment;
@@ -135,7 +136,11 @@ final class SimulatedNode {
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::restoreTable);
         if (simulation.writesPartialRows) {
             repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::updateWithoutChange);
-            repeatOperation(current, MAX_MAINTENANCE_INTERVAL, current::maintainProjection);
+            repeatOperation(
+                    current, MAX_MAINTENANCE_INTERVAL, name -> current.maintainProjection(name, CounterTable.TABLE_ID));
+            repeatOperation(current, MAX_OPERATION_INTERVAL, current::changeEvents);
+            repeatOperation(
+                    current, MAX_MAINTENANCE_INTERVAL, name -> current.maintainProjection(name, EventTable.TABLE_ID));
         }
         repeatOperation(current, MAX_MAINTENANCE_INTERVAL, _ -> collector.collectGarbage());
     }

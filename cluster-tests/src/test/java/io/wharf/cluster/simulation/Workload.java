@@ -143,9 +143,18 @@ final class Workload {
 
     /** Checks that a snapshot has no orphan, and commits on it, often after other transactions or a takeover. */
     void changeReferences(String databaseName) {
+        commitLater(databaseName, state -> ReferenceTables.stageRandomChange(state, scheduler.random));
+    }
+
+    /** Checks the projection of the {@link EventTable}, and inserts late rows or deletes the oldest ones. */
+    void changeEvents(String databaseName) {
+        commitLater(databaseName, state -> EventTable.stageRandomChange(state, scheduler.random));
+    }
+
+    private void commitLater(String databaseName, Function<DatabaseState, Workspace> stage) {
         CounterTable counters = openCounters(databaseName);
         try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
-            Workspace workspace = ReferenceTables.stageRandomChange(snapshot.getState(), scheduler.random);
+            Workspace workspace = stage.apply(snapshot.getState());
             scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION) / 4);
             counters.database.commitTransaction(workspace, Workspace::rebase);
         }
@@ -233,7 +242,7 @@ final class Workload {
     }
 
     /** Creates the projection, or refreshes, merges or builds it. A step may commit long after it was computed. */
-    void maintainProjection(String databaseName) {
+    void maintainProjection(String databaseName, long tableId) {
         CounterTable counters = openCounters(databaseName);
         ToLongFunction<Supplier<TransactionChanges>> committer = step -> {
             TransactionChanges changes = step.get();
@@ -244,16 +253,19 @@ final class Workload {
         };
         try (PinnedSnapshot snapshot = counters.acquireSnapshot()) {
             List<ProjectionMaintenance> projections =
-                    ProjectionMaintenance.listProjections(snapshot.getState(), CounterTable.TABLE_ID);
+                    ProjectionMaintenance.listProjections(snapshot.getState(), tableId);
             if (projections.isEmpty()) {
                 counters.database.commitTransaction(
-                        CounterProjection.stageCreation(snapshot.getState()), Workspace::rebase);
+                        tableId == EventTable.TABLE_ID
+                                ? EventTable.stageRandomChange(snapshot.getState(), scheduler.random)
+                                : CounterProjection.stageCreation(snapshot.getState()),
+                        Workspace::rebase);
                 return;
             }
             ProjectionMaintenance projection = projections.getFirst();
             try (ProjectionBuilder builder = new ProjectionBuilder(
                     counters.database,
-                    CounterTable.TABLE_ID,
+                    tableId,
                     projection.getLayoutId(),
                     scheduler.drawElement(List.of(IndexMaintenance.BuildOrder.values())),
                     committer)) {

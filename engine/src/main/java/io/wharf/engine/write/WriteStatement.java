@@ -31,11 +31,13 @@ import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
+import io.wharf.table.ColumnRange;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
 import io.wharf.table.reference.KeptOrphans;
 import io.wharf.table.reference.ReferenceSnapshot;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.RangeDeletes;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import java.util.List;
@@ -537,12 +539,24 @@ public final class WriteStatement {
                             (Command.CopyFrom) command, plan.getQueries().getMainQuery(), changed));
         }
         boolean runsBulkQuery = copyInput == null && changes == null && !isSmall();
-        Workspace target = runsBulkQuery && changedKeys == null && !mayReplaceOrphans
-                ? deleteCoveredFiles(write, changed)
-                : changed;
-        DatabaseSnapshot source =
-                (command instanceof Command.RewriteTable && target.equals(changed) ? workspace : target).getSnapshot();
-        Write evaluated = runsBulkQuery ? evaluateScalars(write, source) : null;
+        DatabaseSnapshot input = (command instanceof Command.RewriteTable ? workspace : changed).getSnapshot();
+        Write evaluated = runsBulkQuery ? evaluateScalars(write, input) : null;
+        FileCoverage coverage = runsBulkQuery
+                ? FileCoverage.analyzeDelete(
+                        Objects.requireNonNullElse(evaluated, write),
+                        scope.createContext(changed.getSnapshot(), Map.of()))
+                : null;
+        ColumnRange range = coverage == null ? null : coverage.findDeletedRange();
+        RangeDeletes rangeDeletes =
+                range == null ? null : new RangeDeletes(changed, write.table().id(), range);
+        if (rangeDeletes != null && rangeDeletes.isFasterThanQuery()) {
+            return runParts(command, write, () -> {
+                RangeDeletes.Result result = rangeDeletes.deleteRows();
+                return new WriteSplitter.Result(result.workspace(), result.rowCount());
+            });
+        }
+        Workspace target = coverage == null ? changed : deleteCoveredFiles(write, coverage.findDeletedFiles(), changed);
+        DatabaseSnapshot source = target.equals(changed) ? input : target.getSnapshot();
         Optional<WriteSplitter.SplitWrite> split = runsBulkQuery
                         && changedKeys == null
                         && !mayReplaceOrphans
@@ -583,10 +597,8 @@ public final class WriteStatement {
         }
     }
 
-    /** Returns {@code workspace} without the rows of the files that {@code write} deletes entirely, which its query then skips. */
-    private Workspace deleteCoveredFiles(Write write, Workspace workspace) {
-        List<Segment> files =
-                FileCoverage.findDeletedFiles(write, scope.createContext(workspace.getSnapshot(), Map.of()));
+    /** Returns {@code workspace} without the rows of {@code files}, which {@code write} deletes entirely and its query then skips. */
+    private Workspace deleteCoveredFiles(Write write, List<Segment> files, Workspace workspace) {
         if (files.isEmpty()) {
             return workspace;
         }

@@ -54,7 +54,7 @@ record BoundedColumn(int columnId, List<Expression.Cast> casts) {
                 && !timeZone.getRules().isFixedOffset();
     }
 
-    private static boolean preservesOrder(SqlType from, SqlType to) {
+    static boolean preservesOrder(SqlType from, SqlType to) {
         Set<TypeKind> targets = switch (from.kind()) {
             case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE ->
                 Set.of(TypeKind.INTEGER, TypeKind.BIGINT, TypeKind.NUMERIC, TypeKind.DOUBLE);

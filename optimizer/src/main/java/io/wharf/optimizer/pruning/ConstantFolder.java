@@ -40,6 +40,11 @@ public final class ConstantFolder {
                 () -> AllocationBudget.NODE.runWithinBudget(() -> Plans.rewriteExpressions(plan, this::foldNode)));
     }
 
+    /** {@code expression} has no subquery, and its calls take little time and memory. */
+    Expression foldExpression(Expression expression) {
+        return Expressions.rewrite(expression, this::foldNode);
+    }
+
     private Expression foldNode(Expression expression) {
         return switch (expression) {
             case Expression.Parameter parameter ->

@@ -8,6 +8,7 @@ import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
+import io.wharf.table.ColumnRange;
 import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.Segment;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * of integer, date and time columns with constants, equality of strings, IN lists, AND and OR.
  */
 public final class FileCoverage {
-    private static final Set<TypeKind> ORDERED_KINDS = Set.of(
+    static final Set<TypeKind> ORDERED_KINDS = Set.of(
             TypeKind.SMALLINT,
             TypeKind.INTEGER,
             TypeKind.BIGINT,
@@ -34,19 +35,23 @@ public final class FileCoverage {
     private static final Set<TypeKind> EQUATED_KINDS = Set.of(TypeKind.TEXT, TypeKind.VARCHAR, TypeKind.BOOLEAN);
 
     private final Plan.TableScan scan;
+    private final Expression condition;
+    private final ExecutionContext context;
     private final ZoneId timeZone;
 
-    private FileCoverage(Plan.TableScan scan, ZoneId timeZone) {
+    private FileCoverage(Plan.TableScan scan, Expression condition, ExecutionContext context) {
         this.scan = scan;
-        this.timeZone = timeZone;
+        this.condition = condition;
+        this.context = context;
+        timeZone = context.session().getTimeZone();
     }
 
-    /** Returns, in order, files of the snapshot of {@code context} for each of whose live rows {@code write} only deletes that row. */
-    public static List<Segment> findDeletedFiles(Write write, ExecutionContext context) {
+    /** Returns null unless {@code write} does nothing but delete the rows of the snapshot of {@code context} that satisfy a condition. */
+    public static @Nullable FileCoverage analyzeDelete(Write write, ExecutionContext context) {
         if (write.kind() != Write.Kind.DELETE
                 || !write.returning().isEmpty()
                 || !(write.changes() instanceof Plan.Project project)) {
-            return List.of();
+            return null;
         }
         Plan input = project.input();
         while (input instanceof Plan.Filter filter) {
@@ -56,7 +61,7 @@ public final class FileCoverage {
                 || !onlyDeletesRow(project, scan)
                 || !scan.table()
                         .equals(context.snapshot().getTable(scan.table().id()).getDefinition())) {
-            return List.of();
+            return null;
         }
         List<Expression> conditions = new ArrayList<>();
         for (Plan node = new ConstantFolder(context).foldPlan(project.input());
@@ -64,9 +69,17 @@ public final class FileCoverage {
                 node = filter.input()) {
             conditions.add(filter.condition());
         }
-        Expression condition = new Expression.And(conditions);
-        ZoneId timeZone = context.session().getTimeZone();
-        Predicate<DataFile> isCovered = new FileCoverage(scan, timeZone).tryCreateTest(condition);
+        return new FileCoverage(scan, new Expression.And(conditions), context);
+    }
+
+    /** Returns the range that has exactly the deleted rows, or null. */
+    public @Nullable ColumnRange findDeletedRange() {
+        return new ConditionRanges(scan, context).findRange(condition);
+    }
+
+    /** Returns, in order, files all of whose live rows are deleted. */
+    public List<Segment> findDeletedFiles() {
+        Predicate<DataFile> isCovered = tryCreateTest(condition);
         return isCovered == null
                 ? List.of()
                 : FilePruner.selectSegments(

@@ -136,6 +136,12 @@ public final class ProjectionLayout {
         return inputColumns;
     }
 
+    /** Returns the input column that is the time of the entries. */
+    public ColumnDefinition getTimeColumn() {
+        return inputColumns.get(
+                definition.columnIds().indexOf(definition.keys().getLast().columnId()));
+    }
+
     /** Returns {@link #getInputColumns} of {@code rows}, which has the table's columns. */
     public RowBatch selectInput(RowBatch rows) {
         return rows.selectColumns(inputIndexes);

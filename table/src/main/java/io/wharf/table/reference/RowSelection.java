@@ -38,6 +38,9 @@ record RowSelection(TableState table, List<TableSegment> segments, TableState ot
     /** As {@link #forEachBatch}, for a {@code consumer} that reads the rows itself. */
     void forEachPositionBatch(BiConsumer<Segment, int[]> consumer) {
         for (TableSegment segment : segments) {
+            if (segment.getLiveRowCount() == 0) {
+                continue;
+            }
             // A catch-up gives other ids to the rows of a staged file.
             List<TableSegment> counterparts = segment.getFirstRowId() >= RowIdSpace.STAGED.firstId
                     ? other.listSegments(RowIdSpace.STAGED).stream()

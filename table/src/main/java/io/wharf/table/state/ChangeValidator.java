@@ -187,6 +187,9 @@ public final class ChangeValidator {
                 && !table.getIndexes().recentKeys().excludesKeys(write, table.getChangeCount())) {
             return REVALIDATE;
         }
+        if (ProjectionWrites.needsRevalidation(table, write)) {
+            return REVALIDATE;
+        }
         if (table.hasPrimaryKey() && mayFilesOverlapNewRows(table, write, validated)) {
             return REVALIDATE;
         }

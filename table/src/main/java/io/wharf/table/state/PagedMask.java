@@ -141,6 +141,14 @@ public final class PagedMask implements DeletionMask {
         return word;
     }
 
+    /** Clears the deleted positions in {@code words}, which has a bit for each position, and returns it. */
+    public long[] clearDeletedRows(long[] words) {
+        for (int index = 0; index < words.length; index++) {
+            words[index] &= words[index] == 0 ? 0 : ~getWord(index);
+        }
+        return words;
+    }
+
     /** Returns the flags of the 64 positions from {@code position}, lowest bit first. */
     long getBits(int position) {
         long bits = getWord(position >>> 6) >>> position;

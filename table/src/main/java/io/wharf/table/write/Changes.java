@@ -189,8 +189,7 @@ public final class Changes {
                     .map(layer -> layer.getPositions().getObject())
                     .distinct()
                     .forEach(objects::add);
-            objects.addAll(
-                    ProjectionWrites.listObjects(write.getProjectionDelta().getUploadsList()));
+            objects.addAll(ProjectionWrites.listUploads(write.getProjectionDelta()));
             if (includesShared) {
                 objects.addAll(
                         ProjectionWrites.listObjects(write.getProjectionDelta().getSharedList()));

@@ -75,13 +75,16 @@ final class MaskEdits {
         return true;
     }
 
-    /** Deletes the live rows of {@code segment}, which no edit has touched. */
-    void deleteSegment(Segment segment) {
-        PagedMask.Editor editor = findEdit(segment.data().getFirstRowId()).editor;
-        int rowCount = segment.data().getRowCount();
-        for (int position = 0; position < rowCount; position += Long.SIZE) {
-            var _ = editor.setWordBits(position / Long.SIZE, -1L >>> Math.max(0, position + Long.SIZE - rowCount));
+    /** Deletes the positions of {@code segment} whose bits {@code words} has, and returns how many were live. */
+    int deletePositions(Segment segment, long[] words) {
+        int rowCount = 0;
+        for (int index = 0; index < words.length; index++) {
+            if (words[index] != 0) {
+                rowCount += Long.bitCount(
+                        findEdit(segment.data().getFirstRowId()).editor.setWordBits(index, words[index]));
+            }
         }
+        return rowCount;
     }
 
     /** Returns whether an edit has deleted the row, which was live before the edits. */

@@ -6,6 +6,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.duckdb.ParquetFiles;
 import io.wharf.table.ColumnLists;
+import io.wharf.table.ColumnRange;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
@@ -136,10 +137,14 @@ public final class TableWriter implements AutoCloseable {
         return isDeleted;
     }
 
-    /** Deletes the live rows of {@code segment}, of which this statement has deleted none, without reading them. Returns their number. */
+    /** Deletes the live rows of {@code segment} without reading them, and returns their number. */
     public int deleteSegment(Segment segment) {
-        int rowCount = segment.data().getRowCount() - segment.deletions().getDeletedCount();
-        deletes.deleteSegment(segment);
+        return deletePositions(segment, ColumnRange.markAllRows(segment.data().getRowCount()));
+    }
+
+    /** Deletes the live rows of {@code segment} whose bits {@code words} has, and returns their number. */
+    int deletePositions(Segment segment, long[] words) {
+        int rowCount = deletes.deletePositions(segment, words);
         rowCountChange -= rowCount;
         return rowCount;
     }

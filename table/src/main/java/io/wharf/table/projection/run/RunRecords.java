@@ -100,6 +100,16 @@ public final class RunRecords {
         return part.getEntryCount() - part.getFirstOrdinal();
     }
 
+    /** Returns those of {@code runs} that keep a part, without the entries whose time is before {@code time}, and without staged shares, which may have some. */
+    public static List<ProjectionRunRecord> dropEntriesBefore(List<ProjectionRunRecord> runs, long time) {
+        return runs.stream()
+                .map(run -> run.getSharesCount() == 0
+                        ? run
+                        : run.toBuilder().clearShares().build())
+                .flatMap(run -> dropEntriesBefore(run, time).stream())
+                .toList();
+    }
+
     /** Returns {@code run} without the entries whose time is before {@code time}, or empty if no part remains. NULL times remain. */
     public static Optional<ProjectionRunRecord> dropEntriesBefore(ProjectionRunRecord run, long time) {
         if (run.getPartsList().stream().allMatch(part -> part.getMinTime() >= time)) {

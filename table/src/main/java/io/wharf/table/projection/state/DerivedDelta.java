@@ -1,6 +1,7 @@
 package io.wharf.table.projection.state;
 
 import io.wharf.data.ColumnDefinition;
+import io.wharf.table.ColumnLists;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.proto.ProjectionDelta;
 import io.wharf.table.state.SegmentTree;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
  *
  * @param stored has the uploaded and the shared runs, with their row counts
  * @param inline the other rows, with {@code columns}
+ * @param floors the uploads of their layouts may lack removed rows that are below them
  */
 record DerivedDelta(
         List<ProjectionLayout> layouts,
@@ -22,7 +24,8 @@ record DerivedDelta(
         SegmentTree base,
         SegmentTree view,
         ProjectionDelta stored,
-        InlineRows inline) {
+        InlineRows inline,
+        List<DerivedFloor> floors) {
     /** Returns the delta between two equal versions of {@code table}. */
     static DerivedDelta createEmpty(TableState table) {
         List<ProjectionLayout> layouts = table.getProjections().listLayouts();
@@ -32,15 +35,32 @@ record DerivedDelta(
                 SegmentTree.EMPTY,
                 SegmentTree.EMPTY,
                 ProjectionDelta.getDefaultInstance(),
-                InlineRows.EMPTY);
+                InlineRows.EMPTY,
+                List.of());
     }
 
     DerivedDelta withTrees(SegmentTree newBase, SegmentTree newView) {
-        return new DerivedDelta(layouts, columns, newBase, newView, stored, inline);
+        return new DerivedDelta(layouts, columns, newBase, newView, stored, inline, floors);
     }
 
     DerivedDelta withContent(ProjectionDelta newStored, InlineRows newInline) {
-        return new DerivedDelta(layouts, columns, base, view, newStored, newInline);
+        return new DerivedDelta(layouts, columns, base, view, newStored, newInline, floors);
+    }
+
+    DerivedDelta withFloors(List<DerivedFloor> newFloors) {
+        return new DerivedDelta(layouts, columns, base, view, stored, inline, newFloors);
+    }
+
+    /** Returns this delta, which has no content, for some of its layouts. */
+    DerivedDelta selectLayouts(List<ProjectionLayout> selected) {
+        return new DerivedDelta(selected, columns, base, view, stored, inline, floors);
+    }
+
+    /** Returns the content, with {@code extraRows}, and without the floors. */
+    ProjectionDelta.Builder encodeContent(InlineRows extraRows) {
+        ProjectionDelta.Builder encoded = stored.toBuilder().addAllColumnIds(ColumnLists.listColumnIds(columns));
+        inline.addRows(extraRows).encodeInto(columns, encoded);
+        return encoded;
     }
 
     RunUploader createUploader(UploadScope scope) {

@@ -2,7 +2,7 @@ package io.wharf.table.projection.state;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.wharf.data.SqlType;
+import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.encoding.RowBatchEncoding;
@@ -10,6 +10,7 @@ import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.proto.PendingRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.pcollections.PVector;
 import org.pcollections.TreePVector;
@@ -116,6 +117,24 @@ final class PendingList {
         return new PendingList(newFirstNumber, remaining, totalRowCount, totalBytes);
     }
 
+    /** Returns the list in which the deltas before {@code endNumber} have no rows before {@code time}. Their blocks keep their runs. */
+    PendingList raiseTimeFloor(long time, long endNumber) {
+        PendingList raised = createEmpty(firstNumber);
+        for (long number = firstNumber; number < getEndNumber(); number++) {
+            Delta delta = getDelta(number);
+            boolean keepsFloor =
+                    number >= endNumber || (delta.rows.hasTimeFloor() && delta.rows.getTimeFloor() >= time);
+            raised = raised.appendDelta(
+                    keepsFloor
+                            ? delta.rows
+                            : delta.rows.toBuilder().setTimeFloor(time).build());
+            for (int level = 0; number < endNumber && level < delta.memos.size(); level++) {
+                raised.getDelta(number).memos.get(level).inheritRun(delta.memos.get(level), time);
+            }
+        }
+        return raised;
+    }
+
     boolean isRefreshDue(long dueRowCount) {
         return getRowCount() >= dueRowCount
                 || deltas.size() >= MAX_DELTA_COUNT
@@ -140,17 +159,29 @@ final class PendingList {
 
     /** Returns the input columns of {@code layout} in the deltas from {@code fromNumber} to before {@code toNumber}. */
     InlineRows decodeRows(ProjectionLayout layout, long fromNumber, long toNumber) {
-        List<SqlType> types = ColumnLists.listColumnTypes(layout.getInputColumns());
         List<RowBatch> added = new ArrayList<>();
         List<RowBatch> removed = new ArrayList<>();
         for (long number = fromNumber; number < toNumber; number++) {
             PendingRows delta = getDelta(number).rows;
-            delta.getAddedRowsList().forEach(rows -> added.add(RowBatchEncoding.decodeRows(rows, types)));
+            delta.getAddedRowsList().forEach(rows -> added.add(decodeBatch(layout, delta, rows)));
             if (!delta.getRemovedRows().isEmpty()) {
-                removed.add(RowBatchEncoding.decodeRows(delta.getRemovedRows(), types));
+                removed.add(decodeBatch(layout, delta, delta.getRemovedRows()));
             }
         }
         return new InlineRows(added, removed);
+    }
+
+    /** Omits the rows below the time floor of {@code delta}, to which {@code encoded} belongs. */
+    private static RowBatch decodeBatch(ProjectionLayout layout, PendingRows delta, ByteString encoded) {
+        RowBatch rows = RowBatchEncoding.decodeRows(encoded, ColumnLists.listColumnTypes(layout.getInputColumns()));
+        if (!delta.hasTimeFloor()) {
+            return rows;
+        }
+        LongVector times = (LongVector) rows.getColumn(layout.getInputColumns().indexOf(layout.getTimeColumn()));
+        int[] indexes = IntStream.range(0, rows.rowCount())
+                .filter(index -> times.isNull(index) || times.getLong(index) >= delta.getTimeFloor())
+                .toArray();
+        return rows.gather(indexes, indexes.length);
     }
 
     /** {@code rows} is a row batch, or has no bytes. */

@@ -28,6 +28,14 @@ record PendingRuns(TableStorage storage, ProjectionLayout layout, PendingList pe
         private final AtomicBoolean isScheduled = new AtomicBoolean();
         private volatile @Nullable SoftReference<MemoryRun> run;
 
+        /** Takes the run of {@code original}, if it has one, without the entries before {@code time}. */
+        void inheritRun(Memo original, long time) {
+            MemoryRun originalRun = original.findRun();
+            if (originalRun != null) {
+                run = new SoftReference<>(originalRun.dropEntriesBefore(time));
+            }
+        }
+
         private @Nullable MemoryRun findRun() {
             SoftReference<MemoryRun> reference = run;
             return reference == null ? null : reference.get();

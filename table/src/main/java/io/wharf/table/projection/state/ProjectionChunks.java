@@ -59,6 +59,8 @@ public final class ProjectionChunks {
                 .setLayoutId(projection.layout().getId())
                 .setIsIncomplete(!projection.isComplete())
                 .setEditCount(projection.editCount())
+                .setFloorChangeCount(projection.changeCounts().floor())
+                .setUploadChangeCount(projection.changeCounts().upload())
                 .setFirstPendingNumber(projection.pending().getFirstNumber());
         if (projection.build() != null) {
             record.setBuild(projection.build());
@@ -130,6 +132,7 @@ public final class ProjectionChunks {
                 pending,
                 !record.getIsIncomplete(),
                 record.hasBuild() ? record.getBuild() : null,
-                record.getEditCount());
+                record.getEditCount(),
+                new StoredProjection.ChangeCounts(record.getFloorChangeCount(), record.getUploadChangeCount()));
     }
 }

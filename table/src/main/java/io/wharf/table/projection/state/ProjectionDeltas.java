@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import io.wharf.common.FormatFeature;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
 import io.wharf.table.partial.PartialRow;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,7 @@ public final class ProjectionDeltas {
     private static final long MAX_INLINE_BYTES = 8 << 20;
 
     /** Bounds the positions that a correction holds in memory. */
-    private static final long MAX_CORRECTED_POSITION_COUNT = MemoryPool.HEAP.getHeapBytes() / 100;
+    static final long MAX_CORRECTED_POSITION_COUNT = MemoryPool.HEAP.getHeapBytes() / 100;
 
     private final Map<Long, DerivedDelta> deltasByTableId = new HashMap<>(0);
     private final Set<DerivedDelta> seenStagedDeltas = Collections.newSetFromMap(new IdentityHashMap<>(0));
@@ -65,17 +65,23 @@ public final class ProjectionDeltas {
                     .build();
         }
         MergeTasks runner = new MergeTasks(staged.scope(), staged.view().getDefinition());
-        delta = delta.withContent(
-                delta.createUploader(staged.scope()).mergeUploads(delta.stored(), runner), delta.inline());
+        UnaryOperator<DerivedDelta> merger = unmerged -> unmerged.withContent(
+                unmerged.createUploader(staged.scope()).mergeUploads(unmerged.stored(), runner), unmerged.inline());
+        delta = merger.apply(delta)
+                .withFloors(delta.floors().stream()
+                        .map(floor -> floor.moveToView(
+                                staged, (survivors, changes) -> merger.apply(addChanges(staged, survivors, changes))))
+                        .toList());
         deltasByTableId.put(write.getTableId(), delta);
-        InlineRows inline = delta.inline();
-        if (write.hasPartialRows()) {
-            inline = inline.addRows(new InlineRows(
-                    List.of(RowResolver.readRows(listPartialRows(staged.view()), delta.columns())), List.of()));
-        }
-        ProjectionDelta.Builder encoded =
-                delta.stored().toBuilder().addAllColumnIds(ColumnLists.listColumnIds(delta.columns()));
-        inline.encodeInto(delta.columns(), encoded);
+        ProjectionDelta.Builder encoded = delta.encodeContent(
+                write.hasPartialRows()
+                        ? new InlineRows(
+                                List.of(RowResolver.readRows(listPartialRows(staged.view()), delta.columns())),
+                                List.of())
+                        : InlineRows.EMPTY);
+        delta.floors()
+                .forEach(floor ->
+                        encoded.addFloors(floor.encodeFloor(staged.view().getProjections())));
         return write.toBuilder().setProjectionDelta(encoded).build();
     }
 
@@ -163,6 +169,12 @@ public final class ProjectionDeltas {
         } else if (staged.sharesFiles()
                 && rowCount > staged.scope().storage().getOptions().fileRowCount()) {
             return null;
+        } else {
+            Optional<DerivedDelta> floored = FloorPlanner.tryDeriveDelta(
+                    staged, start, changes, (survivors, rows) -> addChanges(staged, survivors, rows));
+            if (floored.isPresent()) {
+                return floored.get().withTrees(staged.committed(), view);
+            }
         }
         return addChanges(staged, start, corrections.orElse(changes)).withTrees(staged.committed(), view);
     }

@@ -26,7 +26,9 @@ public final class ProjectionEdits {
                     case REFRESH ->
                         edit.getRefresh().getFirstNumber()
                                         == projection.pending().getFirstNumber()
-                                && edit.getRefresh().getEndNumber() <= projection.getRefreshLimit();
+                                && edit.getRefresh().getEndNumber() <= projection.getRefreshLimit()
+                                && edit.getRefresh().getFloorChangeCount()
+                                        == projection.changeCounts().floor();
                     case BUILD_START -> edit.getBuildStart().getEditCount() == projection.editCount();
                     case BUILD_STEP -> projection.build() != null && isAtEnd(edit.getBuildStep(), projection.build());
                     case MERGE_STEP -> canMerge(projection, edit.getMergeStep());
@@ -83,14 +85,21 @@ public final class ProjectionEdits {
                         .withBuild(edit.getBuildStart().getBuild());
             case BUILD_STEP ->
                 projection
-                        .withContent(runs.addRuns(edit.getRunsList()), projection.pending())
-                        .withBuild(removeRange(Objects.requireNonNull(build), edit.getBuildStep())
+                        .withContent(
+                                runs.addRuns(applyTimeFloor(Objects.requireNonNull(build), edit)), projection.pending())
+                        .withBuild(removeRange(build, edit.getBuildStep())
                                 .addAllBuiltRunIds(listRunIds(edit))
                                 .build());
             case MERGE_STEP -> applyMergeStep(projection, edit.getMergeStep());
             case MERGE_SHARE -> projection.withContent(runs.stageShare(edit.getMergeShare()), projection.pending());
             case KIND_NOT_SET -> throw new IllegalArgumentException("a projection edit has no kind");
         };
+    }
+
+    private static List<ProjectionRunRecord> applyTimeFloor(ProjectionBuild build, ProjectionEdit step) {
+        return build.hasTimeFloor()
+                ? RunRecords.dropEntriesBefore(step.getRunsList(), build.getTimeFloor())
+                : step.getRunsList();
     }
 
     private static StoredProjection applyRefresh(StoredProjection projection, ProjectionEdit edit) {

@@ -113,7 +113,10 @@ public final class ProjectionMaintenance {
         long endNumber = Math.min(projection.getRefreshLimit(), pending.chooseRefreshEnd(getDueRowCount()));
         ProjectionEdit.Builder edit =
                 ProjectionEdit.newBuilder().addAllRuns(writePendingRows(state.getUploadScope(), projection, endNumber));
-        edit.getRefreshBuilder().setFirstNumber(pending.getFirstNumber()).setEndNumber(endNumber);
+        edit.getRefreshBuilder()
+                .setFirstNumber(pending.getFirstNumber())
+                .setEndNumber(endNumber)
+                .setFloorChangeCount(projection.changeCounts().floor());
         return createCommit(edit);
     }
 

@@ -18,10 +18,13 @@ import io.wharf.table.proto.ProjectionRunRecord;
 import io.wharf.table.proto.ProjectionRuns;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TimeFloor;
 import io.wharf.table.state.SegmentSetEncoding;
 import io.wharf.table.state.TableState;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 
 /** Checks and applies the {@link ProjectionDelta} of a write. It reads no storage, and decodes no values. */
 public final class ProjectionWrites {
@@ -69,18 +72,79 @@ public final class ProjectionWrites {
         }
     }
 
-    /** Returns the projections of {@code table} with the delta of {@code write} added. */
+    /** Returns whether a time floor of {@code write} would also drop rows that were committed after its validation. */
+    public static boolean needsRevalidation(TableState table, TableWrite write) {
+        for (TimeFloor floor : write.getProjectionDelta().getFloorsList()) {
+            for (Map.Entry<Long, Long> end : floor.getPendingEndNumbersMap().entrySet()) {
+                StoredProjection projection = table.getProjections().findProjection(end.getKey());
+                if (projection != null
+                        && !projection.separatesLaterWrites(write.getValidated().getChangeCount(), end.getValue())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Returns the projections of {@code table}, which has the change count of {@code write}, with the delta of that write added. */
     public static TableProjections applyDelta(TableState table, TableWrite write) {
+        return table.getProjections().mapProjections(projection -> applyDelta(projection, table, write));
+    }
+
+    private static StoredProjection applyDelta(StoredProjection projection, TableState table, TableWrite write) {
         ProjectionDelta delta = write.getProjectionDelta();
-        return table.getProjections()
-                .mapProjections(projection -> delta.getDiscardsContent()
-                        ? StoredProjection.createEmpty(projection.layout(), false)
-                        : projection.withContent(
-                                projection
-                                        .runs()
-                                        .addRuns(findRuns(delta.getSharedList(), projection.layout()))
-                                        .addRuns(findRuns(delta.getUploadsList(), projection.layout())),
-                                appendInlineRows(projection, table.getDefinition(), write)));
+        ProjectionLayout layout = projection.layout();
+        if (delta.getDiscardsContent()) {
+            return StoredProjection.createEmpty(layout, false);
+        }
+        PendingRows.Builder rows = PendingRows.newBuilder();
+        if (!write.getInlineRows().isEmpty()) {
+            rows.addAddedRows(
+                    selectInput(write.getInlineRows(), table.getDefinition().columns(), layout));
+        }
+        for (TimeFloor floor : delta.getFloorsList()) {
+            if (floor.containsPendingEndNumbers(layout.getId())) {
+                StoredProjection raised = addContent(projection, table, delta, rows.setTimeFloor(floor.getTime()))
+                        .raiseTimeFloor(
+                                floor.getTime(),
+                                floor.getPendingEndNumbersOrThrow(layout.getId()),
+                                table.getChangeCount());
+                return addContent(raised, table, floor.getSurvivors(), PendingRows.newBuilder());
+            }
+        }
+        return addContent(projection, table, delta, rows);
+    }
+
+    /** Adds the runs of {@code delta}, and one pending item with {@code rows} and its other rows. */
+    private static StoredProjection addContent(
+            StoredProjection projection, TableState table, ProjectionDelta delta, PendingRows.Builder rows) {
+        ProjectionLayout layout = projection.layout();
+        List<ColumnDefinition> deltaColumns = delta.getColumnIdsList().stream()
+                .map(table.getDefinition()::getColumnById)
+                .toList();
+        if (!delta.getAddedRows().isEmpty()) {
+            rows.addAddedRows(selectInput(delta.getAddedRows(), deltaColumns, layout));
+        }
+        if (!delta.getRemovedRows().isEmpty()) {
+            rows.setRemovedRows(selectInput(delta.getRemovedRows(), deltaColumns, layout));
+        }
+        List<ProjectionRunRecord> uploads = findRuns(delta.getUploadsList(), layout);
+        StoredProjection result = projection.withContent(
+                projection
+                        .runs()
+                        .addRuns(findRuns(delta.getSharedList(), layout))
+                        .addRuns(uploads),
+                rows.getAddedRowsCount() == 0 && rows.getRemovedRows().isEmpty()
+                        ? projection.pending()
+                        : projection.pending().appendDelta(rows.build()));
+        return uploads.isEmpty() ? result : result.recordUpload(table.getChangeCount());
+    }
+
+    /** Returns the objects that the writer of {@code delta} has uploaded. */
+    public static List<ObjectReference> listUploads(ProjectionDelta delta) {
+        List<ObjectReference> objects = new ArrayList<>(listObjects(delta.getUploadsList()));
+        delta.getFloorsList().forEach(floor -> objects.addAll(listUploads(floor.getSurvivors())));
+        return objects;
     }
 
     /** Returns the objects of {@code runs}. */
@@ -114,25 +178,6 @@ public final class ProjectionWrites {
             }
         }
         return List.of();
-    }
-
-    private static PendingList appendInlineRows(StoredProjection projection, TableDefinition table, TableWrite write) {
-        ProjectionDelta delta = write.getProjectionDelta();
-        PendingRows.Builder rows = PendingRows.newBuilder();
-        if (!write.getInlineRows().isEmpty()) {
-            rows.addAddedRows(selectInput(write.getInlineRows(), table.columns(), projection.layout()));
-        }
-        List<ColumnDefinition> deltaColumns =
-                delta.getColumnIdsList().stream().map(table::getColumnById).toList();
-        if (!delta.getAddedRows().isEmpty()) {
-            rows.addAddedRows(selectInput(delta.getAddedRows(), deltaColumns, projection.layout()));
-        }
-        if (!delta.getRemovedRows().isEmpty()) {
-            rows.setRemovedRows(selectInput(delta.getRemovedRows(), deltaColumns, projection.layout()));
-        }
-        return rows.getAddedRowsCount() == 0 && rows.getRemovedRows().isEmpty()
-                ? projection.pending()
-                : projection.pending().appendDelta(rows.build());
     }
 
     private static ByteString selectInput(ByteString rows, List<ColumnDefinition> columns, ProjectionLayout layout) {

@@ -2,6 +2,7 @@ package io.wharf.table.projection.state;
 
 import com.google.common.collect.Sets;
 import io.wharf.data.TableDefinition;
+import io.wharf.table.ColumnRange;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionRunRecord;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * transaction's view, has other segments, and {@link ProjectionAccess} adds the difference.
  */
 public final class TableProjections {
-    public static final TableProjections NONE = new TableProjections(List.of(), SegmentTree.EMPTY, null);
+    public static final TableProjections NONE = new TableProjections(List.of(), SegmentTree.EMPTY, null, null);
 
     private final List<StoredProjection> projections;
     private final SegmentTree anchor;
@@ -28,8 +29,15 @@ public final class TableProjections {
     /** In a transaction's view: a delta that a statement has brought along. The commit derives only the remainder. */
     private final @Nullable DerivedDelta stagedDelta;
 
+    /** In a transaction's view: the last range whose rows a statement has deleted. It only suggests a time floor. */
+    private final @Nullable ColumnRange deletedRange;
+
     private TableProjections(
-            List<StoredProjection> projections, SegmentTree anchor, @Nullable DerivedDelta stagedDelta) {
+            List<StoredProjection> projections,
+            SegmentTree anchor,
+            @Nullable DerivedDelta stagedDelta,
+            @Nullable ColumnRange deletedRange) {
+        this.deletedRange = deletedRange;
         this.stagedDelta = stagedDelta;
         this.projections = projections;
         this.anchor = anchor;
@@ -46,7 +54,9 @@ public final class TableProjections {
                             ? StoredProjection.createEmpty(layout, newAnchor.size() == 0)
                             : existing.withLayout(layout));
         }
-        return adapted.isEmpty() ? NONE : new TableProjections(List.copyOf(adapted), newAnchor, stagedDelta);
+        return adapted.isEmpty()
+                ? NONE
+                : new TableProjections(List.copyOf(adapted), newAnchor, stagedDelta, deletedRange);
     }
 
     /** Returns a transaction's projections with the content that they have in the newer {@code committed} table. */
@@ -79,7 +89,9 @@ public final class TableProjections {
     /** Declares that the content describes the rows of {@code segments}. */
     @SuppressWarnings("ReferenceEquality")
     public TableProjections withAnchor(SegmentTree segments) {
-        return isEmpty() || segments == anchor ? this : new TableProjections(projections, segments, stagedDelta);
+        return isEmpty() || segments == anchor
+                ? this
+                : new TableProjections(projections, segments, stagedDelta, deletedRange);
     }
 
     /** Returns the layout ids of the projections that need a build. */
@@ -125,7 +137,16 @@ public final class TableProjections {
     }
 
     TableProjections withStagedDelta(DerivedDelta delta) {
-        return new TableProjections(projections, anchor, delta);
+        return new TableProjections(projections, anchor, delta, deletedRange);
+    }
+
+    @Nullable
+    ColumnRange getDeletedRange() {
+        return deletedRange;
+    }
+
+    public TableProjections withDeletedRange(ColumnRange range) {
+        return isEmpty() ? this : new TableProjections(projections, anchor, stagedDelta, range);
     }
 
     /** Returns whether the commit may read rows of {@code committed} in order to correct the staged delta. */
@@ -159,6 +180,6 @@ public final class TableProjections {
     TableProjections mapProjections(UnaryOperator<StoredProjection> mapper) {
         return isEmpty()
                 ? this
-                : new TableProjections(projections.stream().map(mapper).toList(), anchor, stagedDelta);
+                : new TableProjections(projections.stream().map(mapper).toList(), anchor, stagedDelta, deletedRange);
     }
 }
