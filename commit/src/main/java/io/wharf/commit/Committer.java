@@ -6,8 +6,11 @@ import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.replica.Replica;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FormatFeature;
+import io.wharf.common.Phase;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.table.key.KeyRange;
 import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
@@ -19,7 +22,10 @@ import io.wharf.table.write.Workspace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The writer's side of one commit: announce the files, submit, and rebase until the owner accepts or a conflict remains. */
 final class Committer {
@@ -31,6 +37,9 @@ final class Committer {
 
     /** A further round after one this short would hardly shorten the reservation. */
     private static final Duration SHORT_ROUND_DURATION = Duration.ofMillis(5);
+
+    /** A slower round would outlast the longest reservation too, so it does not get one. */
+    private static final Duration MAX_RESERVED_ROUND_DURATION = Duration.ofMillis(150);
 
     private static final int MAX_LOCAL_ROUND_COUNT = 10;
     private static final int MAX_ROUND_COUNT = 30;
@@ -55,6 +64,14 @@ final class Committer {
     /** Whether the last rebase fits a reservation, and the next one is unlikely to be much shorter. */
     private boolean converged;
 
+    /** Whether the commit is a batch of point writes, whose run is short enough to be repeated whole under a reservation. */
+    private boolean isPointBatch;
+
+    /** The reservations that have ended without this commit, although a longer one would have sufficed. */
+    private int lostReservationCount;
+
+    private long reservedAtNanos;
+
     private long lastRoundNanos = Long.MAX_VALUE;
 
     Committer(
@@ -71,26 +88,55 @@ final class Committer {
         this.announcer = new FileAnnouncer(ownerClient, node);
     }
 
-    long commitWorkspace(Workspace initialWorkspace, Rebaser rebaser) {
-        Workspace workspace = initialWorkspace;
+    long commitWorkspace(Workspace workspace, Rebaser rebaser) {
+        return runCommit(() -> workspace, rebaser);
+    }
+
+    /** See {@link Database#commitPointBatch}. */
+    long commitPointBatch(
+            DatabaseState state, OptionalLong reservedTableId, Function<DatabaseState, Workspace> runner) {
+        // An earlier release leaves the table unreserved for four times as long as each reservation.
+        isPointBatch = node.environment().getClusterFormat().allowsFeature(FormatFeature.POINT_RESERVATIONS);
+        return runCommit(
+                () -> runner.apply(
+                        isPointBatch && reservedTableId.isPresent()
+                                ? reserveTables(
+                                        List.of(reservedTableId.getAsLong()),
+                                        Map.of(reservedTableId.getAsLong(), KeyRange.EMPTY))
+                                : state),
+                (_, newer) -> runner.apply(newer));
+    }
+
+    private long runCommit(Supplier<Workspace> firstRun, Rebaser rebaser) {
         try {
+            Workspace workspace = firstRun.get();
             for (int round = 1; workspace.hasChanges(); round++) {
                 workspace = InlineExpansion.uploadLargeRows(workspace);
-                TransactionChanges changes = workspace.toChanges(projectionDeltas);
+                TransactionChanges changes = encodeChanges(workspace);
                 Changes.listWrittenTableIds(changes).forEach(replica::recordWrite);
                 if (reservationToken == 0 && announcer.startAnnouncement(changes)) {
                     workspace = catchUpLocally(workspace, rebaser, false);
                     continue;
                 }
+                long sentAtNanos = System.nanoTime();
+                boolean needsLongerReservation = reservationToken != 0
+                        && (isPointBatch || sentAtNanos - reservedAtNanos < MAX_RESERVED_ROUND_DURATION.toNanos());
                 OwnerResponse response = Cancellation.runUncancellably(() -> submitChanges(changes));
                 if (response.getStatus() == Status.OK) {
+                    Phase.COMMIT.recordSince(sentAtNanos);
                     return response.getVersion();
                 }
+                Phase.STALE_COMMIT.recordSince(sentAtNanos);
+                lostReservationCount = needsLongerReservation ? lostReservationCount + 1 : 0;
                 if (round >= MAX_ROUND_COUNT) {
                     throw createConflict(response)
                             .withHint(
                                     "The transaction did not catch up in %d rounds. Retry it; in a bulk write, join a staging table on the primary key."
                                             .formatted(MAX_ROUND_COUNT));
+                }
+                if (isPointBatch) {
+                    workspace = rebaseUnderReservation(workspace, changes, rebaser);
+                    continue;
                 }
                 workspace = rebaseWorkspace(workspace, rebaser, response.getVersion());
                 if (round >= UNRESERVED_ROUND_COUNT) {
@@ -104,6 +150,10 @@ final class Committer {
                 ownerClient.sendNotification(OwnerRequest.newBuilder().setReleasedReservationToken(reservationToken));
             }
         }
+    }
+
+    private TransactionChanges encodeChanges(Workspace workspace) {
+        return Phase.ENCODE.measureStep(() -> workspace.toChanges(projectionDeltas));
     }
 
     long commitMaintenance(TransactionChanges initialChanges) {
@@ -141,7 +191,7 @@ final class Committer {
         long nextCheckNanos = System.nanoTime();
         while (workspace.hasChanges()) {
             workspace = InlineExpansion.uploadLargeRows(workspace);
-            TransactionChanges changes = workspace.toChanges(projectionDeltas);
+            TransactionChanges changes = encodeChanges(workspace);
             remainingRoundCount -= announcer.startAnnouncement(changes) ? 1 : 0;
             boolean isAnnounced;
             boolean isStale;
@@ -165,6 +215,7 @@ final class Committer {
     private Workspace rebaseWorkspace(Workspace workspace, Rebaser rebaser, long minVersion) {
         long startNanos = System.nanoTime();
         Workspace rebased = rebaser.rebase(workspace, awaitState(minVersion));
+        Phase.CATCH_UP.recordSince(startNanos);
         long durationNanos = System.nanoTime() - startNanos;
         converged = durationNanos < SHORT_ROUND_DURATION.toNanos()
                 || (durationNanos < MAX_CATCH_UP_DURATION.toNanos() && durationNanos > lastRoundNanos / 4 * 3);
@@ -173,26 +224,56 @@ final class Committer {
     }
 
     private Workspace rebaseUnderReservation(Workspace workspace, TransactionChanges changes, Rebaser rebaser) {
+        DatabaseState state =
+                reserveTables(Changes.listValidatedTableIds(changes), ReservedKeys.findKeyRanges(workspace, changes));
+        return state.getVersion() > workspace.getBase().getVersion() ? rebaser.rebase(workspace, state) : workspace;
+    }
+
+    /**
+     * Waits for a reservation, and returns a state that has every earlier commit to {@code tableIds}. Other writers may still insert
+     * outside {@code keyRanges}. If the owner refuses, the commit is sent without one.
+     */
+    private DatabaseState reserveTables(List<Long> tableIds, Map<Long, KeyRange> keyRanges) {
+        long startNanos = System.nanoTime();
         reservationToken = createNonce();
         OwnerRequest.Builder request = OwnerRequest.newBuilder()
                 .setReserve(OwnerRequest.Reserve.newBuilder()
                         .setToken(reservationToken)
-                        .addAllTableIds(Changes.listValidatedTableIds(changes)));
-        ReservedKeys.findKeyRanges(workspace, changes)
-                .forEach((tableId, range) -> request.getReserveBuilder()
-                        .putKeyRanges(
-                                tableId,
-                                OwnerRequest.KeyBounds.newBuilder()
-                                        .setLowerHigh(range.lowerHigh())
-                                        .setLowerLow(range.lowerLow())
-                                        .setUpperHigh(range.upperHigh())
-                                        .setUpperLow(range.upperLow())
-                                        .build()));
-        DatabaseState state = awaitState(ownerClient
-                .sendRequest(request, node.getOptions().responseTimeout())
-                .response()
-                .getVersion());
-        return state.getVersion() > workspace.getBase().getVersion() ? rebaser.rebase(workspace, state) : workspace;
+                        .addAllTableIds(tableIds)
+                        .setForPointWrites(isPointBatch)
+                        .setLostCount(lostReservationCount));
+        keyRanges.forEach((tableId, range) -> request.getReserveBuilder()
+                .putKeyRanges(
+                        tableId,
+                        OwnerRequest.KeyBounds.newBuilder()
+                                .setLowerHigh(range.lowerHigh())
+                                .setLowerLow(range.lowerLow())
+                                .setUpperHigh(range.upperHigh())
+                                .setUpperLow(range.upperLow())
+                                .build()));
+        DatabaseState state = awaitState(awaitGrant(request).getVersion());
+        reservedAtNanos = System.nanoTime();
+        Phase.RESERVATION.recordSince(startNanos);
+        return state;
+    }
+
+    /** While the log advances, an unanswered request is only queued. It keeps its position when it is repeated. */
+    private OwnerResponse awaitGrant(OwnerRequest.Builder request) {
+        Duration timeout = node.getOptions().responseTimeout();
+        while (true) {
+            long sentAtNanos = System.nanoTime();
+            long version = replica.getHead().getVersion();
+            OwnerClient.Exchange exchange = ownerClient.sendRequest(request, timeout);
+            if (exchange.response().getStatus() != Status.OUTCOME_UNKNOWN) {
+                return exchange.response();
+            }
+            checkNotDelayedByFailover(exchange.request().getEpoch(), sentAtNanos);
+            if (!isPointBatch
+                    || System.nanoTime() - sentAtNanos < timeout.toNanos()
+                    || replica.getHead().getVersion() == version) {
+                return exchange.response();
+            }
+        }
     }
 
     private DatabaseState awaitState(long version) {

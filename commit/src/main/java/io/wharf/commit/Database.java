@@ -17,6 +17,7 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -119,14 +120,9 @@ public final class Database {
         return snapshot;
     }
 
-    /**
-     * Returns this node's newest state once it is at {@code minVersion}, or after {@code timeout}. It is neither pinned nor
-     * confirmed, so only its statistics may be read.
-     */
-    public DatabaseState peekState(long minVersion, Duration timeout) {
-        Replica replica = openReplica();
-        var _ = replica.getFollower().awaitVersion(minVersion, timeout);
-        return replica.getHead().state();
+    /** Returns this node's newest state. It is neither pinned nor confirmed, so only its statistics may be read. */
+    public DatabaseState peekState() {
+        return openReplica().getHead().state();
     }
 
     /**
@@ -139,6 +135,18 @@ public final class Database {
     @CanIgnoreReturnValue
     public long commitTransaction(Workspace workspace, Rebaser rebaser) {
         return runClientCommit(() -> createCommitter().commitWorkspace(workspace, rebaser));
+    }
+
+    /**
+     * Like {@link #commitTransaction}, for a batch of point writes. After a conflict, it runs again under a reservation at once.
+     *
+     * @param state the pinned snapshot of the first run
+     * @param reservedTableId if present, the first run waits for a reservation of that table, and gets a newer snapshot
+     * @param runner returns the changes of the batch on a state
+     */
+    public long commitPointBatch(
+            DatabaseState state, OptionalLong reservedTableId, Function<DatabaseState, Workspace> runner) {
+        return runClientCommit(() -> createCommitter().commitPointBatch(state, reservedTableId, runner));
     }
 
     /** Like {@link #commitMaintenance}, for a client's statement. */

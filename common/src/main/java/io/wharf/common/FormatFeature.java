@@ -16,6 +16,7 @@ public enum FormatFeature {
 
     PAGE_READS(7, "reading pages of several objects in one request"),
 
+    POINT_RESERVATIONS(7, "reserving a table for each batch of point writes"),
     MEMBERSHIP_TIMES(7, "the start times of role memberships"),
 
     ROLE_LIMITS(7, "a limit of a role"),

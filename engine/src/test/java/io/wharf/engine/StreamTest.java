@@ -2,7 +2,6 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -223,10 +222,7 @@ class StreamTest extends EngineTestBase {
         assertThat(remote.expectError("SELECT * FROM ledger_changes", "55000")).hasMessageContaining("level");
         local.expectError("DROP TABLE ledgers", "2BP01");
         local.execute("DROP TABLE ledgers CASCADE");
-        assertThat(cluster.openDatabase(databaseName)
-                        .peekState(0, Duration.ZERO)
-                        .getPositions()
-                        .asMap())
+        assertThat(cluster.openDatabase(databaseName).peekState().getPositions().asMap())
                 .isEmpty();
     }
 

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -101,7 +102,14 @@ final class Workload {
                 scheduler.sleepNanos(scheduler.drawNanos(MAX_SCAN_DURATION));
             }
             try {
-                long version = counters.database.commitTransaction(workspace, rebaser);
+                long version = transaction.index % 3 == 0
+                        ? counters.database.commitPointBatch(
+                                snapshot.getState(),
+                                transaction.index % 2 == 0
+                                        ? OptionalLong.of(CounterTable.TABLE_ID)
+                                        : OptionalLong.empty(),
+                                stage)
+                        : counters.database.commitTransaction(workspace, rebaser);
                 scheduler.recordTrace("transaction " + transaction.index + " committed at version " + version);
                 history.recordCommit(transaction, version, scheduler.getNowNanos());
             } catch (WharfException | StoreUnavailableException e) {

@@ -11,9 +11,11 @@ import io.wharf.commit.proto.OwnerResponse;
 import io.wharf.commit.proto.OwnerResponse.Status;
 import io.wharf.commit.replica.Replica;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.Phase;
 import io.wharf.store.StoreFullException;
 import io.wharf.store.StoreUnavailableException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -53,13 +55,13 @@ final class CommitLoop {
 
     // Guarded by lock.
     private final RequestQueue queue;
+    private final ReservationQueue reservations;
     private boolean running;
     private boolean allowsSpeculation;
     private boolean speculating;
 
     // Confined to the loop.
     private final BatchValidator validator;
-    private final Reservation reservation;
 
     private volatile LogHead head;
     private volatile boolean stopped;
@@ -84,7 +86,7 @@ final class CommitLoop {
         this.stallTimeoutNanos = environment.options().getStallTimeout().toNanos();
         this.validator = validator;
         this.queue = new RequestQueue(ticker);
-        this.reservation = new Reservation(ticker, () -> getHead().state());
+        this.reservations = new ReservationQueue(ticker, () -> getHead().state());
         this.storageFullUntilNanos = ticker.read();
     }
 
@@ -119,13 +121,16 @@ final class CommitLoop {
             } else if (ticker.read() - storageFullUntilNanos < 0
                     && request.changes().getWritesCount() > 0) {
                 refusal = Responses.STORAGE_FULL;
-            } else if (!queue.offerRequest(request)) {
+            } else if (!reservations.offerRequest(request) && !queue.offerRequest(request)) {
                 refusal = Responses.createResponse(Status.OVERLOADED, "its commit queue is full");
             } else {
+                if (request.request().hasReserve()) {
+                    reservations.grantReservations(head.getVersion());
+                }
                 if (running) {
                     stateChanged.signalAll();
                     startSpeculator();
-                } else {
+                } else if (hasRequests()) {
                     executor.execute(this::runBatches);
                     running = true;
                     replica.getFollower().setLocalOwnerBusy(true);
@@ -140,10 +145,11 @@ final class CommitLoop {
 
     /** Answers every queued request with {@code refusal}. */
     void refuseQueued(OwnerResponse refusal) {
-        List<PendingRequest> requests;
+        List<PendingRequest> requests = new ArrayList<>();
         lock.lock();
         try {
-            requests = queue.takeAll();
+            requests.addAll(reservations.takeAll());
+            requests.addAll(queue.takeAll());
         } finally {
             lock.unlock();
         }
@@ -196,10 +202,17 @@ final class CommitLoop {
         lock.lock();
         try {
             allowsSpeculation = false;
-            while (!queue.isEmpty()) {
-                List<PendingRequest> batch = queue.takeBatch(reservation::admitRequest);
+            reservations.finishBatch();
+            reservations.grantReservations(head.getVersion());
+            while (hasRequests()) {
+                List<PendingRequest> batch = reservations.takeBatch(queue);
+                reservations.grantReservations(head.getVersion());
+                replica.getFollower().setLocalOwnerBusy(!batch.isEmpty());
                 if (!batch.isEmpty()) {
                     return batch;
+                }
+                if (!hasRequests()) {
+                    break;
                 }
                 try {
                     var _ = stateChanged.awaitNanos(RESERVATION_POLL_NANOS);
@@ -216,8 +229,14 @@ final class CommitLoop {
         }
     }
 
+    /** The caller holds the lock. */
+    private boolean hasRequests() {
+        return !queue.isEmpty() || reservations.hasRequests();
+    }
+
     private boolean commitBatch(List<PendingRequest> batch) {
         BatchValidator.Decision decision = validator.decideBatch(head, batch);
+        long startNanos = System.nanoTime();
         if (decision.entry() != null) {
             decision = appendDecision(batch, decision, decision.entry());
         }
@@ -232,11 +251,11 @@ final class CommitLoop {
         StoredEntry entry = decision.entry();
         if (entry != null) {
             queue.getByteQuota().recordPut(entry.content().size(), ticker.read() - putStartNanos);
+            Phase.LOG_PUT.recordSince(startNanos);
             head = decision.head();
             replica.publishOwnedHead(head, putStartNanos);
             durableEntryListener.accept(entry);
         }
-        reservation.finishBatch();
         long version = head.getVersion();
         for (int index = 0; index < batch.size(); index++) {
             batch.get(index)
@@ -257,7 +276,7 @@ final class CommitLoop {
         replica.getFollower().recordLocalPut(entry.getVersion());
         try {
             // A speculation that is discarded makes the next commit copy the open chunk of the tail.
-            if (!reservation.isHeld() && !decision.hasOverloadRefusal()) {
+            if (!decision.hasOverloadRefusal()) {
                 validator.getTransitions().startSpeculation(decision.head().state());
                 allowSpeculation();
             }
@@ -286,7 +305,7 @@ final class CommitLoop {
 
     /** The caller holds the lock. */
     private void startSpeculator() {
-        if (allowsSpeculation && !speculating && !queue.isEmpty()) {
+        if (allowsSpeculation && !speculating && !queue.isEmpty() && !reservations.isAnyGranted()) {
             executor.execute(this::runSpeculator);
             speculating = true;
         }
@@ -309,7 +328,7 @@ final class CommitLoop {
     private @Nullable PendingRequest predictNextCommit() {
         lock.lock();
         try {
-            return queue.predictNextCommit();
+            return reservations.isAnyGranted() ? null : queue.predictNextCommit();
         } finally {
             lock.unlock();
         }

@@ -64,7 +64,17 @@ final class RequestQueue {
         return byteQuota.getSizeBytes() * (ticker.read() - sharedUntilNanos < 0 ? 1 : SOLE_WRITER_FACTOR);
     }
 
-    private void recordWriter(String groupName) {
+    /** A bulk commit is small, and refusing it would discard much work. */
+    private static boolean isInline(PendingRequest request) {
+        return request.changes().getWritesCount() > 0 && request.uploads().isEmpty();
+    }
+
+    /** Counts the group of {@code request} as a writer, also if the request does not pass this queue. */
+    void recordWriter(PendingRequest request) {
+        if (!isInline(request)) {
+            return;
+        }
+        String groupName = request.request().getGroupName();
         if (lastWriterName != null && !lastWriterName.equals(groupName)) {
             sharedUntilNanos = ticker.read() + SOLE_WRITER_DELAY.toNanos();
         }
@@ -85,13 +95,8 @@ final class RequestQueue {
             rotation.add(new GroupQueue());
             return rotation.getLast();
         });
-        // A bulk commit is small, and refusing it would discard much work.
-        boolean isInline =
-                request.changes().getWritesCount() > 0 && request.uploads().isEmpty();
-        if (isInline) {
-            recordWriter(request.request().getGroupName());
-        }
-        if ((!queue.backlog.tryAdmit(queue.countDeferredRequests()) && isInline)
+        recordWriter(request);
+        if ((!queue.backlog.tryAdmit(queue.countDeferredRequests()) && isInline(request))
                 || queue.requests.size() >= MAX_QUEUED_REQUESTS
                 || queue.byteCount >= MAX_QUEUED_BYTES) {
             return false;

@@ -1,6 +1,5 @@
 package io.wharf.commit.owner;
 
-import com.google.common.base.Ticker;
 import io.wharf.commit.proto.OwnerRequest;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.proto.TableWrite;
@@ -10,73 +9,130 @@ import io.wharf.table.write.ReservedKeys;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets one writer at a time hold back the writes to its tables, so that its last validation cannot be overtaken.
- * Inserts outside the range of its own keys continue.
- * A reservation lasts at most 50 ms, and all of them together at most a fifth of the time. Confined to the commit loop.
+ * One writer's exclusive use of some tables, so that its last validation cannot be overtaken. Inserts outside the range of its own
+ * keys continue. It is requested, granted, and ended by the writer's next request or by a timeout. Not thread-safe.
  */
 final class Reservation {
-    static final Duration MAX_DURATION = Duration.ofMillis(50);
+    /** The first timeout, which doubles with each reservation that the writer has lost. */
+    static final Duration TIMEOUT = Duration.ofMillis(50);
+
+    static final Duration MAX_TIMEOUT = Duration.ofMillis(150);
+
+    /** The timeouts of a batch of point writes that delays only its own group, whose next batch would need the same rows. */
+    static final Duration GROUP_TIMEOUT = Duration.ofMillis(200);
+
+    static final Duration MAX_GROUP_TIMEOUT = Duration.ofMillis(800);
+
+    /** A batch of point writes may delay another group this long without a cooldown, so that two groups can alternate. */
+    static final Duration FREE_DELAY = Duration.ofMillis(10);
+
+    /** A reservation is followed by this multiple of its duration without one of its kind. Point writes count only the delay of other groups. */
     static final int COOLDOWN_FACTOR = 4;
 
-    private final Ticker ticker;
+    private static final int MAX_DOUBLING_COUNT = 2;
+
     private final Supplier<DatabaseState> headState;
     /** The commit loop asks about each of them again every millisecond. */
     private final Set<PendingRequest> heldRequests = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    private OwnerRequest.@Nullable Reserve current;
-    private boolean started;
+    private PendingRequest request;
+    private @Nullable PendingRequest finalRequest;
     private long startNanos;
-    private long availableAtNanos;
+    /** Since when a request of another group has been waiting for this reservation. */
+    private OptionalLong otherGroupWaitStartNanos = OptionalLong.empty();
 
     /** {@code headState} supplies the newest committed state. */
-    Reservation(Ticker ticker, Supplier<DatabaseState> headState) {
+    Reservation(PendingRequest request, Supplier<DatabaseState> headState) {
+        this.request = request;
         this.headState = headState;
-        this.ticker = ticker;
-        this.availableAtNanos = ticker.read();
     }
 
-    /** Returns whether {@code pending} may join the batch now, and if so grants or releases the reservation for it. */
-    boolean admitRequest(PendingRequest pending) {
-        OwnerRequest request = pending.request();
-        if (current != null && started && ticker.read() - startNanos >= MAX_DURATION.toNanos()) {
-            releaseReservation();
-        }
-        if (current == null) {
-            if (request.hasReserve() && ticker.read() - availableAtNanos >= 0) {
-                current = request.getReserve();
-                started = false;
-                return true;
-            }
-            return !request.hasReserve();
-        }
-        long token =
-                request.hasCommit() ? request.getCommit().getReservationToken() : request.getReleasedReservationToken();
-        if (started && token == current.getToken()) {
-            releaseReservation();
-            return true;
-        }
-        return !request.hasReserve() && !holdsRequest(current, pending);
+    PendingRequest getRequest() {
+        return request;
     }
 
-    private boolean holdsRequest(OwnerRequest.Reserve reserve, PendingRequest pending) {
+    /** The writer has repeated its request after a timeout. */
+    void setRequest(PendingRequest repeatedRequest) {
+        request = repeatedRequest;
+    }
+
+    /** Returns the writer's commit or release, if it has arrived. */
+    @Nullable
+    PendingRequest findFinalRequest() {
+        return finalRequest;
+    }
+
+    void setFinalRequest(PendingRequest commitOrRelease) {
+        finalRequest = commitOrRelease;
+    }
+
+    OwnerRequest.Reserve getReserve() {
+        return request.request().getReserve();
+    }
+
+    String getGroupName() {
+        return request.request().getGroupName();
+    }
+
+    boolean overlaps(Reservation other) {
+        return !Collections.disjoint(
+                getReserve().getTableIdsList(), other.getReserve().getTableIdsList());
+    }
+
+    void startTimeout(long nowNanos) {
+        startNanos = nowNanos;
+        heldRequests.clear();
+    }
+
+    /** Notes that {@code waiting} waits for this granted reservation. */
+    void recordWait(PendingRequest waiting, long nowNanos) {
+        if (otherGroupWaitStartNanos.isEmpty()
+                && !waiting.request().getGroupName().equals(getGroupName())) {
+            otherGroupWaitStartNanos = OptionalLong.of(nowNanos);
+        }
+    }
+
+    boolean isExpired(long nowNanos) {
+        return nowNanos - startNanos >= computeTimeoutNanos();
+    }
+
+    private long computeTimeoutNanos() {
+        int doublingCount = Math.clamp(getReserve().getLostCount(), 0, MAX_DOUBLING_COUNT);
+        return getReserve().getForPointWrites() && otherGroupWaitStartNanos.isEmpty()
+                ? Math.min(GROUP_TIMEOUT.toNanos() << doublingCount, MAX_GROUP_TIMEOUT.toNanos())
+                : Math.min(TIMEOUT.toNanos() << doublingCount, MAX_TIMEOUT.toNanos());
+    }
+
+    /** Returns when the next reservation of this kind may start, if this one ends at {@code nowNanos}. */
+    long computeCooldownEndNanos(long nowNanos) {
+        long endNanos = startNanos + Math.min(nowNanos - startNanos, computeTimeoutNanos());
+        long chargedNanos = getReserve().getForPointWrites()
+                ? endNanos - otherGroupWaitStartNanos.orElse(endNanos) - FREE_DELAY.toNanos()
+                : endNanos - startNanos;
+        return endNanos + COOLDOWN_FACTOR * Math.max(0, chargedNanos);
+    }
+
+    /** Returns whether {@code pending} may make the writer's commit stale. */
+    boolean conflictsWith(PendingRequest pending) {
         if (!heldRequests.contains(pending)
                 && pending.changes().getWritesList().stream()
-                        .noneMatch(write -> mayInvalidate(reserve, pending.changes(), write))) {
+                        .noneMatch(write -> mayInvalidate(pending.changes(), write))) {
             return false;
         }
         heldRequests.add(pending);
         return true;
     }
 
-    private boolean mayInvalidate(OwnerRequest.Reserve reserve, TransactionChanges changes, TableWrite write) {
-        OwnerRequest.KeyBounds bounds = reserve.getKeyRangesMap().get(write.getTableId());
+    private boolean mayInvalidate(TransactionChanges changes, TableWrite write) {
+        OwnerRequest.KeyBounds bounds = getReserve().getKeyRangesMap().get(write.getTableId());
         if (bounds == null) {
-            return reserve.getTableIdsList().contains(write.getTableId());
+            return getReserve().getTableIdsList().contains(write.getTableId());
         }
         try {
             return !ReservedKeys.insertsOutside(
@@ -89,24 +145,5 @@ final class Reservation {
             // BatchValidator reports a malformed commit to its writer.
             return true;
         }
-    }
-
-    boolean isHeld() {
-        return current != null;
-    }
-
-    /** Starts the time of a reservation that the finished batch granted; its writer could not use it earlier. */
-    void finishBatch() {
-        if (current != null && !started) {
-            started = true;
-            startNanos = ticker.read();
-        }
-    }
-
-    private void releaseReservation() {
-        long durationNanos = Math.min(ticker.read() - startNanos, MAX_DURATION.toNanos());
-        availableAtNanos = startNanos + (1 + COOLDOWN_FACTOR) * durationNanos;
-        current = null;
-        heldRequests.clear();
     }
 }

@@ -13,10 +13,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Which queued requests join a batch: the groups' quotas, and reservations. */
+/** Which queued requests join a batch: the groups' quotas. */
 class SchedulingTest {
-    private static final long TOKEN = 42;
-
     private long nowNanos;
     private final Ticker ticker = new Ticker() {
         @Override
@@ -25,9 +23,6 @@ class SchedulingTest {
         }
     };
     private final RequestQueue queue = new RequestQueue(ticker);
-    private final Reservation reservation = new Reservation(ticker, () -> {
-        throw new AssertionError("a reservation without key ranges needs no state");
-    });
 
     @Test
     void refusesOnlyTheGroupWhoseBacklogPersists() {
@@ -80,39 +75,6 @@ class SchedulingTest {
     }
 
     @Test
-    void holdsOnlyOtherWritersOfTheReservedTablesUntilTheHolderCommits() {
-        grantReservation();
-        PendingRequest held = createCommit("ingest", 1, 0);
-        PendingRequest otherTable = createCommit("ingest", 2, 0);
-        queue.offerRequest(held);
-        queue.offerRequest(otherTable);
-        assertThat(takeBatch()).containsExactly(otherTable);
-
-        PendingRequest holder = createCommit("etl", 1, TOKEN);
-        queue.offerRequest(holder);
-        List<PendingRequest> admitted = new ArrayList<>(takeBatch());
-        admitted.addAll(takeBatch());
-        assertThat(admitted).containsExactly(holder, held);
-    }
-
-    @Test
-    void expiresAReservationAndDelaysTheNextOne() {
-        grantReservation();
-        PendingRequest held = createCommit("ingest", 1, 0);
-        PendingRequest next = createReserve();
-        queue.offerRequest(held);
-        queue.offerRequest(next);
-        nowNanos += Reservation.MAX_DURATION.toNanos() - 1;
-        assertThat(takeBatch()).isEmpty();
-        nowNanos++;
-        assertThat(takeBatch()).containsExactly(held);
-        nowNanos += Reservation.COOLDOWN_FACTOR * Reservation.MAX_DURATION.toNanos() - 1;
-        assertThat(takeBatch()).isEmpty();
-        nowNanos++;
-        assertThat(takeBatch()).containsExactly(next);
-    }
-
-    @Test
     void startsEachBatchWithThePredictedCommitsAndAlternatesTheFirstGroup() {
         List<String> firstGroupNames = new ArrayList<>();
         for (int batchIndex = 0; batchIndex < 6; batchIndex++) {
@@ -129,25 +91,11 @@ class SchedulingTest {
         assertThat(firstGroupNames).containsExactly("etl", "ingest", "etl", "ingest", "etl", "ingest");
     }
 
-    private void grantReservation() {
-        queue.offerRequest(createReserve());
-        assertThat(takeBatch()).hasSize(1);
-    }
-
     private List<PendingRequest> takeBatch() {
-        List<PendingRequest> batch = queue.takeBatch(reservation::admitRequest);
-        reservation.finishBatch();
-        return batch;
+        return queue.takeBatch(_ -> true);
     }
 
-    private static PendingRequest createReserve() {
-        return PendingRequest.parseRequest(OwnerRequest.newBuilder()
-                .setGroupName("etl")
-                .setReserve(OwnerRequest.Reserve.newBuilder().setToken(TOKEN).addTableIds(1))
-                .build());
-    }
-
-    private static PendingRequest createCommit(String groupName, long tableId, long token) {
+    static PendingRequest createCommit(String groupName, long tableId, long token) {
         return PendingRequest.parseRequest(OwnerRequest.newBuilder()
                 .setGroupName(groupName)
                 .setCommit(OwnerRequest.Commit.newBuilder()

@@ -33,7 +33,6 @@ import io.wharf.sql.command.Command.TransactionMode;
 import io.wharf.sql.system.SystemCatalog;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.partial.LargeColumns;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -275,7 +274,7 @@ final class SessionState implements TransactionManager.Listener {
                         values.getTimeZone(),
                         StatementRoles.create(filter.getAccess().getPrincipal(), values),
                         commits.getEnvironment().tableStorage().getMinInheritedColumnCount(),
-                        tableId -> LargeColumns.findIds(sharedDatabase.peekState(0, Duration.ZERO), tableId))));
+                        tableId -> LargeColumns.findIds(sharedDatabase.peekState(), tableId))));
     }
 
     /** Ends the session if its temporary tables were dropped, since their names could now refer to permanent tables. */

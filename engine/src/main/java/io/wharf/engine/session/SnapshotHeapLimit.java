@@ -6,7 +6,6 @@ import io.wharf.common.memory.MemoryAccount;
 import io.wharf.engine.transaction.SessionDatabase;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.FlushedRows;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -73,7 +72,7 @@ public final class SnapshotHeapLimit {
     private static Map<Object, Long> measureBuffers(OpenSnapshot snapshot) {
         try {
             return FlushedRows.measureBuffers(
-                    snapshot.state, snapshot.database.getDatabase().peekState(0, Duration.ZERO));
+                    snapshot.state, snapshot.database.getDatabase().peekState());
         } catch (WharfException e) {
             LOGGER.debug("The database of session {} is not available", snapshot.session.processId, e);
             return Map.of();

@@ -111,7 +111,7 @@ public final class TemporarySchemas implements AutoCloseable {
                                 && !listAbandonedSchemas(
                                                 commitService
                                                         .getDatabase(record)
-                                                        .peekState(0, Duration.ZERO),
+                                                        .peekState(),
                                                 commitService.getTopology())
                                         .isEmpty())) {
                     dropAbandonedSchemas(commitService.getDatabase(record));

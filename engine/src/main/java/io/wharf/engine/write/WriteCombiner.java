@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
+import io.wharf.common.Phase;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.state.DatabaseState;
@@ -13,6 +14,7 @@ import io.wharf.table.write.Workspace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * in flight run in sequence on one workspace and share the next commit. With one commit in flight they never conflict
  * with each other, and a hot key is not limited to one update per commit latency. The thread of the first waiting
  * transaction, the leader, runs the batch. Each transaction has evaluated its rows and read their targets on its own
- * thread, so the leader reads only the rows that have changed since. See journal/point-writes.md.
+ * thread, so the leader reads only the rows that have changed since. Nodes whose batches conflict take turns through the owner's
+ * reservations. See journal/point-writes.md and journal/contended-writes.md.
  */
 final class WriteCombiner {
     /** Bounds the time for which the first transaction of a batch waits for the others. */
@@ -37,6 +40,9 @@ final class WriteCombiner {
      * Behind a leader that is only slow it stays, since those that leave conflict with the leader and with each other.
      */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+    /** A run under a reservation takes no further transaction after this time, so that the batch stays within the timeout. */
+    private static final Duration MAX_RESERVED_RUN_DURATION = Duration.ofMillis(20);
 
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
@@ -55,6 +61,7 @@ final class WriteCombiner {
         final int rowCount;
         final long minVersion;
         final BlockingQueue<Signal> signal = new ArrayBlockingQueue<>(1);
+        final long arrivalNanos = System.nanoTime();
         boolean staged = true;
 
         Request(PointTransaction transaction, int rowCount, long minVersion) {
@@ -66,13 +73,12 @@ final class WriteCombiner {
 
     private final Database database;
     private final long tableId;
-    private final ConflictBackoff backoff;
+    private final ConflictHistory conflicts = new ConflictHistory();
     private final CombinerQueue<Request> queue;
     private volatile long lastProgressNanos = System.nanoTime();
 
     WriteCombiner(Database database, long tableId, int maxCommitsInFlight) {
         this.tableId = tableId;
-        this.backoff = new ConflictBackoff(database, tableId);
         this.database = database;
         this.queue = new CombinerQueue<>(maxCommitsInFlight, request -> request.rowCount);
     }
@@ -97,7 +103,7 @@ final class WriteCombiner {
     private long commitInBatch(PointTransaction transaction, int rowCount, long minVersion) {
         queue.admitRequest(System.nanoTime());
         try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
-            if (!tryPrefetchRows(transaction.statements(), pin.getState())) {
+            if (!Phase.POINT_READ.measureStep(() -> tryPrefetchRows(transaction.statements(), pin.getState()))) {
                 return NOT_COMBINED;
             }
         }
@@ -151,12 +157,10 @@ final class WriteCombiner {
         Signal signal = new LeaderFailed();
         try {
             long startNanos = System.nanoTime();
-            backoff.awaitStart();
             long version = commitBatch(batch);
             signal = new Finished(version);
             lastProgressNanos = System.nanoTime();
             queue.recordBatch(countRows(batch), System.nanoTime() - startNanos);
-            backoff.recordCommit(version);
         } catch (RuntimeException e) {
             signal = signal instanceof Finished ? signal : new Failed(e);
         } finally {
@@ -175,39 +179,65 @@ final class WriteCombiner {
         return batch.stream().mapToInt(request -> request.rowCount).sum();
     }
 
-    private long commitBatch(List<Request> batch) {
-        try (PinnedSnapshot pin = database.acquireSnapshot(batch.getFirst().minVersion, false)) {
-            Workspace workspace = stageBatch(batch, batch.getFirst().transaction.changes(), pin.getState());
-            return workspace.hasChanges()
-                    ? database.commitTransaction(workspace, (staged, newer) -> {
-                        backoff.recordConflict();
-                        return stageBatch(batch, staged, newer);
-                    })
-                    : pin.getState().getVersion();
+    private long commitBatch(List<Request> requests) {
+        Phase.POINT_QUEUE.recordSince(requests.getFirst().arrivalNanos);
+        try (PinnedSnapshot pin = database.acquireSnapshot(requests.getFirst().minVersion, false)) {
+            boolean reservesTable = conflicts.startBatch();
+            Batch batch = new Batch(requests, reservesTable);
+            long version = database.commitPointBatch(
+                    pin.getState(),
+                    reservesTable ? OptionalLong.of(tableId) : OptionalLong.empty(),
+                    state -> Phase.POINT_RUN.measureStep(() -> batch.runRequests(state)));
+            if (!reservesTable) {
+                conflicts.recordUnreservedBatch(batch.hadConflict);
+            }
+            return version;
         }
     }
 
-    /** Returns the changes of {@code batch} on {@code state}, after extending it with the waiting requests that fit one inline commit. */
-    private Workspace stageBatch(List<Request> batch, @Nullable Workspace earlierChanges, DatabaseState state) {
-        Workspace workspace = earlierChanges == null ? null : tryRebase(earlierChanges, state);
-        if (workspace == null) {
-            workspace = Workspace.begin(state).withInlineFactor(INLINE_FACTOR);
-            for (Request request : batch) {
+    /** The transactions of one commit. Only their leader uses it. */
+    private final class Batch {
+        private final List<Request> requests;
+        private @Nullable Workspace lastChanges;
+        private boolean isReserved;
+        private boolean hasRun;
+        private boolean hadConflict;
+
+        Batch(List<Request> requests, boolean isReserved) {
+            this.requests = requests;
+            this.isReserved = isReserved;
+            lastChanges = requests.getFirst().transaction.changes();
+        }
+
+        /** Returns the changes of the requests on {@code state}, after extending them with the waiting ones that fit one inline commit. */
+        Workspace runRequests(DatabaseState state) {
+            long startNanos = System.nanoTime();
+            isReserved |= hasRun;
+            Workspace workspace = lastChanges == null ? null : tryRebase(lastChanges, state);
+            if (workspace == null) {
+                hadConflict |= hasRun;
+                workspace = Workspace.begin(state).withInlineFactor(INLINE_FACTOR);
+                for (Request request : requests) {
+                    workspace = runRequest(request, workspace);
+                    lastProgressNanos = System.nanoTime();
+                }
+            }
+            int rowCount = countRows(requests);
+            while (!isReserved || System.nanoTime() - startNanos < MAX_RESERVED_RUN_DURATION.toNanos()) {
+                int capacity = Math.min(MAX_BATCH_ROW_COUNT - rowCount, workspace.estimateInlineCapacity(tableId));
+                Request request = queue.pollRequest(capacity, next -> next.minVersion <= state.getVersion());
+                if (request == null) {
+                    break;
+                }
+                Phase.POINT_QUEUE.recordSince(request.arrivalNanos);
+                requests.add(request);
+                rowCount += request.rowCount;
                 workspace = runRequest(request, workspace);
                 lastProgressNanos = System.nanoTime();
             }
-        }
-        int rowCount = countRows(batch);
-        while (true) {
-            int capacity = Math.min(MAX_BATCH_ROW_COUNT - rowCount, workspace.estimateInlineCapacity(tableId));
-            Request request = queue.pollRequest(capacity, next -> next.minVersion <= state.getVersion());
-            if (request == null) {
-                return workspace;
-            }
-            batch.add(request);
-            rowCount += request.rowCount;
-            workspace = runRequest(request, workspace);
-            lastProgressNanos = System.nanoTime();
+            hasRun = true;
+            lastChanges = workspace;
+            return workspace;
         }
     }
 

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
+import io.wharf.common.Phase;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.AsyncRangeReader;
@@ -100,11 +101,15 @@ public final class ObjectTransfers {
         long sizeBytes = addresses.stream().mapToLong(PageAddress::length).sum();
         statistics.recordFetch(addresses.size(), sizeBytes);
         PageDownload download = new PageDownload(addresses);
-        return startCancellableRead(() -> hedgedReads.startRead(
-                sizeBytes,
-                callback -> store instanceof AsyncRangeReader reader && download.tryStartReplicaReads(reader, callback),
-                () -> download.readMissingPages(this::readRanges),
-                ReadWaiters.getCurrentWaiter()));
+        long startNanos = System.nanoTime();
+        return startCancellableRead(() -> hedgedReads
+                .startRead(
+                        sizeBytes,
+                        callback -> store instanceof AsyncRangeReader reader
+                                && download.tryStartReplicaReads(reader, callback),
+                        () -> download.readMissingPages(this::readRanges),
+                        ReadWaiters.getCurrentWaiter())
+                .whenComplete((_, _) -> Phase.PAGE_READ.recordSince(startNanos)));
     }
 
     private List<ByteString> readRanges(ObjectReference object, List<ByteRange> ranges) {

@@ -427,15 +427,6 @@ public final class DatabaseState implements DatabaseSnapshot {
         };
     }
 
-    /** Returns how many row versions inline updates have ever added to one table, or 0 if there is no such table. */
-    public long getUpdatedRowCount(long tableId) {
-        TableState table = tables.get(tableId);
-        return table == null
-                ? 0
-                : (table.getCounters().nextUpdatedId() - RowIdSpace.UPDATED.firstId)
-                        + (table.getCounters().nextPartialId() - RowIdSpace.PARTIAL.firstId);
-    }
-
     /** Returns the share of one table in {@link #getTailBytes()}, or 0 if there is no such table. */
     public long getTailBytes(long tableId) {
         TableState table = tables.get(tableId);

@@ -49,6 +49,7 @@ public final class ReservedKeys {
                 && ChangeValidator.findViolatedPrecondition(state, changes).isEmpty()
                 && !(table.hasPrimaryKey()
                         && !write.getInlineRows().isEmpty()
+                        && !range.equals(KeyRange.EMPTY)
                         && ChangeValidator.decodeInlineKeys(table, write)
                                 .computeRange()
                                 .overlaps(range));
