@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.index.IndexMaintenance.BuildOrder;
+import io.wharf.table.merge.WorkShare;
 import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.TransactionChanges;
@@ -61,6 +62,11 @@ public final class ProjectionBuilder implements AutoCloseable {
 
     /** Commits one step, or waits briefly for another builder. Returns false if the projection needs no build, or is dropped. */
     public boolean advanceBuild() {
+        return advanceBuild(WorkShare.ALL);
+    }
+
+    /** The same for one of several nodes. Only the assigned one starts a build. */
+    public boolean advanceBuild(WorkShare work) {
         try (PinnedSnapshot pin = database.acquireSnapshot(0, true)) {
             ProjectionMaintenance projection = findProjection(pin).orElse(null);
             if (projection == null || !projection.needsBuild()) {
@@ -69,8 +75,11 @@ public final class ProjectionBuilder implements AutoCloseable {
             ProjectionBuild build = projection.getBuild();
             PinnedSnapshot pinnedBase = build == null ? null : tryPinBase(build);
             if (pinnedBase != null) {
-                tryCommit(() -> projection.writeBuildStep(pinnedBase.getState(), order));
-            } else if (build == null || isAbandoned(build)) {
+                // After its own rows, a node takes those of the others from the opposite end, since one may be stalled.
+                tryCommit(projection
+                        .findBuildStep(pinnedBase.getState(), order, work)
+                        .orElse(() -> projection.writeBuildStep(pinnedBase.getState(), BuildOrder.OLDEST_FIRST)));
+            } else if (work.isAssignedNode() && (build == null || isAbandoned(build))) {
                 var _ = tryStartBuild(newest -> newest.needsBuild() && Objects.equals(newest.getBuild(), build));
             } else {
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);

@@ -4,6 +4,7 @@ import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.SchemaChange;
@@ -13,6 +14,7 @@ import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.store.InMemoryObjectStore;
+import io.wharf.table.cache.ReadStatistics;
 import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.index.IndexLayout;
 import io.wharf.table.index.IndexMaintenance;
@@ -25,6 +27,7 @@ import io.wharf.table.merge.WorkShare;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.run.EntryBuffer;
 import io.wharf.table.run.KeySpan;
+import io.wharf.table.run.KeyWriter;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
@@ -37,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -201,6 +205,45 @@ class IndexMaintenanceTest {
     }
 
     @Test
+    void readsFewLeavesForAnEqualityInManyRuns(@TempDir Path directory) {
+        database.close();
+        database = new TestDatabase(
+                new InMemoryObjectStore(), new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 10, 3, 5000));
+        database.createTable(PLAIN_TABLE);
+        database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)));
+        int runCount = 30;
+        for (long run = 0; run < runCount; run++) {
+            long firstValue = run;
+            database.commitWorkspace(TestDatabase.insertRows(
+                    database.beginTransaction(),
+                    RowBatch.of(
+                            PLAIN_TABLE.getColumnTypes(),
+                            LongStream.range(0, 3000)
+                                    .mapToObj(row -> Collections.nCopies(2, firstValue + row * runCount))
+                                    .toList())));
+        }
+        IndexReader reader = IndexReader.tryOpenIndex(database.head, TABLE_ID, LAYOUT_ID);
+        ReadStatistics equalityReads = new ReadStatistics();
+        ReadStatistics rangeReads = new ReadStatistics();
+        for (long value = 1000; value < 80_000; value += 7919) {
+            byte[] key = new KeyWriter().appendLong(value).copyKey();
+            KeySpan range = KeySpan.createForPrefixes(
+                    key, new KeyWriter().appendLong(value + 1).copyKey());
+            assertThat(equalityReads
+                            .measureReads(
+                                    () -> reader.findRows(List.of(KeySpan.createForPrefix(key), KeySpan.FAILURES), 10))
+                            .size())
+                    .isEqualTo(1);
+            assertThat(rangeReads
+                            .measureReads(() -> reader.findRows(List.of(range), 10))
+                            .size())
+                    .isEqualTo(2);
+        }
+        assertThat(measureIndex().runCount()).isEqualTo(runCount);
+        assertThat(equalityReads.getReadBytes()).isPositive().isLessThan(rangeReads.getReadBytes() / 5);
+    }
+
+    @Test
     void purgesOnlyTheRunInWhichDeletedRowsCluster() {
         database.commitWorkspace(database.beginSchemaChange(new SchemaChange.AlterRelation(INDEXED_TABLE)));
         database.commitWorkspace(stageRows(0, 1000, 0));
@@ -354,5 +397,15 @@ class IndexMaintenanceTest {
         Map<Long, Object> values = new HashMap<>();
         IntStream.range(0, rows.size()).forEach(index -> values.put(rows.getRowId(index), decoded.getValue(index)));
         assertThat(values).isEqualTo(expectedValues);
+        for (Object value : expectedValues.values().stream().limit(5).toList()) {
+            EntryBuffer matches = reader.findRows(
+                    List.of(KeySpan.createForPrefix(
+                            new KeyWriter().appendLong((Long) value).copyKey())),
+                    Long.MAX_VALUE);
+            assertThat(IntStream.range(0, matches.size())
+                            .mapToObj(matches::getRowId)
+                            .collect(Collectors.toSet()))
+                    .isEqualTo(Maps.filterValues(expectedValues, value::equals).keySet());
+        }
     }
 }

@@ -263,6 +263,34 @@ public class ProjectionStateTest {
     }
 
     @Test
+    void dividesABuildAmongNodes() {
+        for (int firstKey = KEY_COUNT; firstKey < 8000; firstKey += 100) {
+            database.commitRows(LongStream.range(firstKey, firstKey + 100));
+        }
+        database.commitChanges(createBuildStart());
+        DatabaseState base = baseStatesByVersion.get(getProjection().getBuild().getBaseVersion());
+        int maxStepCount = 0;
+        while (getProjection().needsBuild()) {
+            List<TransactionChanges> steps = IntStream.range(0, 3)
+                    .mapToObj(rank ->
+                            getProjection().findBuildStep(base, BuildOrder.NEWEST_FIRST, new WorkShare(rank, 3)))
+                    .flatMap(Optional::stream)
+                    .map(Supplier::get)
+                    .toList();
+            assertThat(steps).isNotEmpty();
+            maxStepCount = Math.max(maxStepCount, steps.size());
+            database.commitWorkspace(stageWrite(new Random(database.head.getVersion())));
+            for (TransactionChanges step : steps) {
+                database.commitChanges(step);
+                assertThat(database.head.checkChanges(step)).isInstanceOf(ChangeCheck.Conflict.class);
+            }
+        }
+        assertThat(maxStepCount).isEqualTo(3);
+        assertThat(findReader(database.head)).isPresent();
+        assertEqualToScan(database.head);
+    }
+
+    @Test
     void refusesADeltaThatDiffersFromItsWrite() {
         Workspace update =
                 insertRows(deleteKeys(database.beginTransaction(), LongStream.of(7)), createRows(LongStream.of(7)));

@@ -69,7 +69,11 @@ final class DatabaseCompactor {
         PROJECTION_MERGE;
 
         boolean isShared() {
-            return this == COMPACTION_SLOT || this == INDEX || this == INDEX_MERGE || this == PROJECTION_MERGE;
+            return this == COMPACTION_SLOT
+                    || this == INDEX
+                    || this == INDEX_MERGE
+                    || this == PROJECTION_BUILD
+                    || this == PROJECTION_MERGE;
         }
 
         String describeTask() {
@@ -371,6 +375,7 @@ final class DatabaseCompactor {
         TableTasks tasks = new TableTasks(table.getDefinition(), progress);
         LongPredicate ownsLayout = share.nodeCount() == 1 ? _ -> true : selectOwnLayouts(state, tableId)::contains;
         workPending |= progress.indexes.inspectIndexes(state, tasks, share, ownsLayout);
+        workPending |= progress.projections.inspectBuilds(state, tasks, () -> share);
         workPending |= progress.projections.inspectMerges(state, tasks, ownsLayout);
         if (!table.hasPartialRows()) {
             inspectFiles(table, progress, share);

@@ -88,7 +88,7 @@ final class ProjectionScheduler {
     }
 
     /**
-     * Starts the refreshes and builds that are due, and returns whether one may become due without a commit.
+     * Starts the refreshes that are due, and returns whether one may become due without a commit.
      *
      * @param causesPressure whether this many pending bytes are a major share of a tail that is near its limit
      */
@@ -110,8 +110,16 @@ final class ProjectionScheduler {
             if (needsRefresh.test(projection)) {
                 startRefresh(projection.getLayoutId(), needsRefresh, tasks);
             }
+        }
+        return isLarge;
+    }
+
+    /** Starts this node's part of the builds that are due, and returns whether a projection needs one. */
+    boolean inspectBuilds(DatabaseState state, Tasks tasks, Supplier<WorkShare> shares) {
+        List<ProjectionMaintenance> projections = ProjectionMaintenance.listProjections(state, tableId);
+        for (ProjectionMaintenance projection : projections) {
             if (projection.needsBuild() && isBuildDue(projection)) {
-                startBuild(projection.getLayoutId(), tasks);
+                startBuild(projection.getLayoutId(), tasks, shares);
             }
         }
         buildProgressByLayoutId
@@ -120,7 +128,7 @@ final class ProjectionScheduler {
                         .filter(ProjectionMaintenance::needsBuild)
                         .map(ProjectionMaintenance::getLayoutId)
                         .toList());
-        return isLarge || !buildProgressByLayoutId.isEmpty();
+        return !buildProgressByLayoutId.isEmpty();
     }
 
     /** The session that created the projection builds it too, so maintenance joins only a long build, and takes over one that stalls. */
@@ -178,7 +186,7 @@ final class ProjectionScheduler {
                                 .flatMap(projection -> projection.findMergeStep(merge, share))));
     }
 
-    private void startBuild(long layoutId, Tasks tasks) {
+    private void startBuild(long layoutId, Tasks tasks, Supplier<WorkShare> shares) {
         TaskKey key = new TaskKey(TaskKind.PROJECTION_BUILD, layoutId);
         tasks.startTask(List.of(key), () -> {
             try (ProjectionBuilder builder = new ProjectionBuilder(
@@ -189,7 +197,7 @@ final class ProjectionScheduler {
                     step -> tasks.commitStep(key, step))) {
                 boolean isIncomplete = true;
                 while (isIncomplete && !Thread.currentThread().isInterrupted()) {
-                    isIncomplete = builder.advanceBuild();
+                    isIncomplete = builder.advanceBuild(shares.get());
                 }
             }
         });

@@ -84,6 +84,11 @@ public final class IndexLayout {
         return id;
     }
 
+    /** Returns how many leading fields of each key the filter of a part holds. */
+    int countFilteredFields() {
+        return getDefinition().isUnique() ? getDefinition().keys().size() : 1;
+    }
+
     public IndexDefinition getDefinition() {
         return definition;
     }

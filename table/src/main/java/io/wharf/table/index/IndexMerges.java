@@ -109,11 +109,16 @@ public final class IndexMerges {
 
     private RunMerge.Writer createWriter(RunMerge merge, LiveRowFilter liveRows, Executor executor) {
         return new RunMerge.Writer(
-                new RunWriter(state.getUploadScope(), index.layout(), _ -> {}),
+                new RunWriter(state.getUploadScope(), index.layout(), _ -> {}, !isDominant(merge)),
                 isWorthPurging(merge)
                         ? entries -> liveRows.filterEntries(state, tableId, entries)
                         : UnaryOperator.identity(),
                 executor);
+    }
+
+    /** Most searches find their key in a run with over half of the entries, so its filters would take storage and save few reads. */
+    private boolean isDominant(RunMerge merge) {
+        return 2 * merge.countAllEntries() > tree.getLiveRowCount();
     }
 
     /** The test of the entries' rows reads the masks of their files, so a large merge omits it while the index has few deleted rows. */
@@ -130,7 +135,12 @@ public final class IndexMerges {
     }
 
     private long estimateDeadEntryCount() {
-        return index.countEntries() - tree.getLiveRowCount() + countLiveRows(index.listUncoveredSegments(tree));
+        return index.countEntries()
+                - MergePolicy.listUnfinishedMerges(index).stream()
+                        .mapToLong(RunMerge::countRepeatedEntries)
+                        .sum()
+                - tree.getLiveRowCount()
+                + countLiveRows(index.listUncoveredSegments(tree));
     }
 
     private static long countLiveRows(List<TableSegment> segments) {

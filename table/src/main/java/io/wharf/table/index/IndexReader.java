@@ -10,6 +10,7 @@ import io.wharf.table.run.EntryBuffer;
 import io.wharf.table.run.EntryCursor;
 import io.wharf.table.run.KeyFields;
 import io.wharf.table.run.KeySpan;
+import io.wharf.table.run.PartFilter;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableSegment;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +71,7 @@ public final class IndexReader {
     public @Nullable EntryBuffer findRows(List<KeySpan> spans, long maxEntryCount) {
         EntryBuffer matches = new EntryBuffer();
         if (!new RunSearch(storage, spans, maxEntryCount, (_, entry) -> matches.addEntry(entry))
-                .searchRuns(index.runs(), null)) {
+                .searchRuns(index.runs(), findKeyHashes(spans), RunSearch.FilterUse.QUERY)) {
             return null;
         }
         EntryBuffer rows = new EntryBuffer();
@@ -78,6 +80,14 @@ public final class IndexReader {
             addLiveRow(entries, rows);
         }
         return rows;
+    }
+
+    private @Nullable IntToLongFunction findKeyHashes(List<KeySpan> spans) {
+        long[] hashes = spans.stream()
+                .flatMapToLong(
+                        span -> PartFilter.findCommonHash(span, index.layout().countFilteredFields()).stream())
+                .toArray();
+        return hashes.length == spans.size() ? spanIndex -> hashes[spanIndex] : null;
     }
 
     /** Opens a scan of {@code spans}, one after another, in the order of the first {@code fieldCount} fields. */

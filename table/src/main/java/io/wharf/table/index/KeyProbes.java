@@ -100,7 +100,7 @@ public final class KeyProbes {
             rowIds.add(entry.getRowId());
             probeIndexes.add(order[spanIndex]);
         });
-        var _ = search.searchRuns(runs, spanIndex -> getHash(order[spanIndex]));
+        var _ = search.searchRuns(runs, spanIndex -> getHash(order[spanIndex]), RunSearch.FilterUse.KEY_CHECK);
         for (int start = 0; start < rowIds.size(); start += MAX_PREFETCHED_ID_COUNT) {
             long[] ids = rowIds.subList(start, Math.min(rowIds.size(), start + MAX_PREFETCHED_ID_COUNT))
                     .toLongArray();

@@ -159,9 +159,23 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
         return inputs.stream().mapToLong(IndexRun::getEntryCount).sum();
     }
 
-    /** Returns about how many entries the finished run will have. */
+    /** Returns about how many entries the finished run will have, and rather fewer. */
     long countAllEntries() {
-        return countEntries() + (output == null ? 0 : output.getEntryCount());
+        return countEntries() + (output == null ? 0 : output.getEntryCount()) - countRepeatedEntries();
+    }
+
+    /** Returns an upper bound of the entries that are both in the output and in the first part of an input. */
+    long countRepeatedEntries() {
+        return output == null
+                ? 0
+                : Math.min(
+                        output.getEntryCount(),
+                        inputs.stream()
+                                .mapToLong(input -> input.getParts()
+                                        .getFirst()
+                                        .getDescriptor()
+                                        .getEntryCount())
+                                .sum());
     }
 
     /** Returns the ids of the inputs, and then of the output if there is one. */

@@ -70,6 +70,10 @@ final class RunPart {
         return Arrays.compareUnsigned(lastKey, span.start()) < 0;
     }
 
+    boolean endsAfter(KeySpan span) {
+        return Arrays.compareUnsigned(lastKey, span.end()) >= 0;
+    }
+
     boolean startsAfter(KeySpan span) {
         return Arrays.compareUnsigned(firstKey, span.end()) >= 0;
     }

@@ -13,7 +13,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -29,6 +31,21 @@ final class RunSearch {
 
     private static final int MAX_GROUP_UNPAGED_COUNT = 32;
     private static final int MAX_READ_LEAF_COUNT = 64;
+
+    /** How a search uses the filters that are not in the heap. */
+    enum FilterUse {
+        /** The many keys of writes are mostly absent, and soon pay for whole filters. */
+        KEY_CHECK(2),
+        /** The few keys of queries are mostly present, so a leaf is read in any case. */
+        QUERY(6);
+
+        /** With fewer runs, the pages of filters are not worth their round trip. */
+        final int minRunCount;
+
+        FilterUse(int minRunCount) {
+            this.minRunCount = minRunCount;
+        }
+    }
 
     /** Receives entries. */
     interface MatchConsumer {
@@ -61,27 +78,37 @@ final class RunSearch {
     /**
      * Passes the entries of {@code runs} in the spans to the consumer. Returns false, and omits some, if they are too many.
      *
-     * @param getKeyHash present if each span is one key of a unique index. It takes the span's index
+     * @param getKeyHash present if the keys of each span have one hash in the filters. It takes the span's index
      */
-    boolean searchRuns(List<IndexRun> runs, @Nullable IntToLongFunction getKeyHash) {
+    boolean searchRuns(List<IndexRun> runs, @Nullable IntToLongFunction getKeyHash, FilterUse filterUse) {
         List<PartSearch> searches = new ArrayList<>();
-        runs.forEach(run -> addSearches(run, searches));
+        Map<Long, RunPart> lastMergedParts = new HashMap<>(0);
+        for (IndexRun output : runs) {
+            output.getInputRunIds()
+                    .forEach(runId ->
+                            lastMergedParts.put(runId, output.getParts().getLast()));
+        }
+        runs.forEach(run -> addSearches(run, lastMergedParts.get(run.getId()), searches));
         List<PartSearch> unfiltered = getKeyHash == null ? List.of() : applyCachedFilters(searches, getKeyHash);
         searches.removeIf(search -> search.spanIndexes.isEmpty());
         return searches.isEmpty()
                 || storage.getLookupAdmission().callRead(() -> {
                     if (getKeyHash != null) {
-                        applyStoredFilters(unfiltered, runs.size() > 1, getKeyHash);
+                        applyStoredFilters(unfiltered, runs.size(), filterUse, getKeyHash);
                     }
                     return searchParts(searches);
                 });
     }
 
-    private void addSearches(IndexRun run, List<PartSearch> searches) {
+    /** {@code lastMergedPart} ends the output of an unfinished merge of {@code run}, which has all of its earlier entries. */
+    private void addSearches(IndexRun run, @Nullable RunPart lastMergedPart, List<PartSearch> searches) {
         List<RunPart> parts = run.getParts();
         int lastPartIndex = -1;
         for (int spanIndex = 0; spanIndex < spans.size(); spanIndex++) {
             KeySpan span = spans.get(spanIndex);
+            if (lastMergedPart != null && lastMergedPart.endsAfter(span)) {
+                continue;
+            }
             for (int partIndex = run.findFirstPart(span);
                     partIndex < parts.size() && !parts.get(partIndex).startsAfter(span);
                     partIndex++) {
@@ -108,14 +135,16 @@ final class RunSearch {
         return unfiltered;
     }
 
-    /** With a single run, the pages of a filter would add a round trip to the search of a present key. */
-    private void applyStoredFilters(List<PartSearch> searches, boolean readsPages, IntToLongFunction getKeyHash) {
+    private void applyStoredFilters(
+            List<PartSearch> searches, int runCount, FilterUse filterUse, IntToLongFunction getKeyHash) {
         List<Runnable> filterings = new ArrayList<>();
         for (PartSearch search : searches) {
-            PartFilter filter = storage.getKeyCache().tryLoadFilter(storage, search.part, search.spanIndexes.size());
+            PartFilter filter = filterUse == FilterUse.KEY_CHECK
+                    ? storage.getKeyCache().tryLoadFilter(storage, search.part, search.spanIndexes.size())
+                    : null;
             if (filter != null) {
                 search.applyFilter(filter::mayContain, getKeyHash);
-            } else if (readsPages && search.part.isPaged()) {
+            } else if (runCount >= filterUse.minRunCount && search.part.isPaged()) {
                 LongPredicate mayContain = search.part.startFilterRead(
                         pages,
                         search.spanIndexes.intStream().mapToLong(getKeyHash).toArray());

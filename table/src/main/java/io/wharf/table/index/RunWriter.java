@@ -13,8 +13,12 @@ import io.wharf.table.write.UploadScope;
 import java.util.UUID;
 import java.util.function.Consumer;
 
-/** Uploads the parts of one index's runs. {@code uploadListener} receives the key of each object. Thread-safe. */
-record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadListener) {
+/**
+ * Uploads the parts of one index's runs. {@code uploadListener} receives the key of each object. Thread-safe.
+ *
+ * @param hasOptionalFilters whether the parts get filters even if the index is not unique
+ */
+record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadListener, boolean hasOptionalFilters) {
     /** A section of such a part has a directory of about the size of a leaf. */
     private static final long MAX_PART_BYTES = 16 << 20;
 
@@ -25,6 +29,10 @@ record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadL
     private static final int LARGE_RUN_KEYS_PER_FILTER_BLOCK = 10;
     private static final long LARGE_RUN_ENTRY_COUNT = 32_000_000;
 
+    RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadListener) {
+        this(scope, layout, uploadListener, true);
+    }
+
     static IndexRunRecord.Builder startRun() {
         return IndexRunRecord.newBuilder().setId(UUID.randomUUID().getLeastSignificantBits());
     }
@@ -33,20 +41,23 @@ record RunWriter(UploadScope scope, IndexLayout layout, Consumer<String> uploadL
     @CanIgnoreReturnValue
     boolean writeParts(EntryCursor entries, long runEntryCount, int maxPartCount, IndexRunRecord.Builder run) {
         TableStorage storage = scope.storage();
+        boolean isPaged = storage.getClusterFormat().allowsFeature(FormatFeature.ROW_SLOTS);
+        boolean isUnique = layout.getDefinition().isUnique();
         boolean hasMoreEntries = entries.advanceEntry();
         while (hasMoreEntries && run.getPartsCount() < maxPartCount) {
             PartWriter writer = new PartWriter(
                     entries,
                     (long) MAX_FILES_PER_PART * storage.getOptions().fileRowCount(),
                     MAX_PART_BYTES,
-                    layout.getDefinition().isUnique()
+                    isUnique || (isPaged && hasOptionalFilters)
                             ? new PartFilter.Settings(
-                                    layout.getDefinition().keys().size(),
-                                    runEntryCount < LARGE_RUN_ENTRY_COUNT
+                                    layout.countFilteredFields(),
+                                    isUnique,
+                                    isUnique && runEntryCount < LARGE_RUN_ENTRY_COUNT
                                             ? KEYS_PER_FILTER_BLOCK
                                             : LARGE_RUN_KEYS_PER_FILTER_BLOCK)
                             : null,
-                    storage.getClusterFormat().allowsFeature(FormatFeature.ROW_SLOTS));
+                    isPaged);
             ObjectReference object = Cancellation.callCancellably(
                     () -> storage.createObject(scope.createDataKey("index"), writer::writePart));
             uploadListener.accept(object.getKey());

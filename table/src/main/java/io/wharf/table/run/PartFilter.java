@@ -9,11 +9,13 @@ import io.wharf.table.proto.IndexPart;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.OptionalLong;
 
-/** The Bloom filter of a part of a unique index, which saves the leaf reads for absent keys. */
+/** The Bloom filter of a part, which saves the leaf reads for absent keys. */
 public final class PartFilter {
     /** The filter holds the first {@code fieldCount} fields of each key. */
-    public record Settings(int fieldCount, int keysPerBlock) {}
+    public record Settings(int fieldCount, boolean isUnique, int keysPerBlock) {}
 
     private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -63,6 +65,20 @@ public final class PartFilter {
 
     public static long hashKey(byte[] key, int keyLength) {
         return HASHER.hashBytesToLong(key, 0, keyLength);
+    }
+
+    /** Returns the hash under which a filter of {@code fieldCount} fields has all keys of {@code span}, or empty if those differ in the fields. */
+    public static OptionalLong findCommonHash(KeySpan span, int fieldCount) {
+        byte[] start = span.start();
+        byte[] end = span.end();
+        int length = start.length > 0 && KeyFields.isFailure(start)
+                ? 1
+                : KeyFields.skipFields(end, 0, end.length, fieldCount);
+        return length < Math.min(end.length, KeyFields.PREFIX_BYTES)
+                        && length <= start.length
+                        && Arrays.equals(start, 0, length, end, 0, length)
+                ? OptionalLong.of(hashKey(start, length))
+                : OptionalLong.empty();
     }
 
     static byte[] encodeFilter(LongList keyHashes, int keysPerBlock) {

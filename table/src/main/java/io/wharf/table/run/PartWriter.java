@@ -106,7 +106,7 @@ public final class PartWriter {
     }
 
     private void writeLeaves(CountingOutputStream output) throws IOException {
-        int pagedLeafBytes = filterSettings == null ? PAGED_LEAF_BYTES : UNIQUE_LEAF_BYTES;
+        int pagedLeafBytes = filterSettings != null && filterSettings.isUnique() ? UNIQUE_LEAF_BYTES : PAGED_LEAF_BYTES;
         int maxLeafBytes = isPaged ? pagedLeafBytes - PageChecksums.CHECKSUM_BYTES : LeafWriter.BLOCK_LEAF_BYTES;
         LeafWriter leaf = new LeafWriter(maxLeafBytes);
         long entryCount = 0;
@@ -125,9 +125,14 @@ public final class PartWriter {
                 var _ = leaf.tryAddEntry(source, 0);
             }
             if (filterSettings != null && mismatch >= 0) {
-                keyHashes.add(PartFilter.hashKey(
+                long keyHash = PartFilter.hashKey(
                         source.getKey(),
-                        KeyFields.measureIdentity(source.getKey(), keyLength, filterSettings.fieldCount())));
+                        filterSettings.isUnique()
+                                ? KeyFields.measureIdentity(source.getKey(), keyLength, filterSettings.fieldCount())
+                                : KeyFields.measureOrder(source.getKey(), keyLength, filterSettings.fieldCount()));
+                if (keyHashes.isEmpty() || keyHashes.topLong() != keyHash) {
+                    keyHashes.add(keyHash);
+                }
             }
             System.arraycopy(source.getKey(), commonLength, previousKey, commonLength, keyLength - commonLength);
             previousLength = keyLength;

@@ -1,5 +1,9 @@
 package io.wharf.table.projection.state;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.wharf.table.projection.run.RunRecords;
 import io.wharf.table.projection.state.StoredProjection.RunRole;
 import io.wharf.table.proto.ObjectReference;
@@ -30,7 +34,8 @@ public final class ProjectionEdits {
                                 && edit.getRefresh().getFloorChangeCount()
                                         == projection.changeCounts().floor();
                     case BUILD_START -> edit.getBuildStart().getEditCount() == projection.editCount();
-                    case BUILD_STEP -> projection.build() != null && isAtEnd(edit.getBuildStep(), projection.build());
+                    case BUILD_STEP ->
+                        projection.build() != null && isRemaining(edit.getBuildStep(), projection.build());
                     case MERGE_STEP -> canMerge(projection, edit.getMergeStep());
                     case MERGE_SHARE ->
                         canMerge(projection, edit.getMergeShare().getStep())
@@ -56,11 +61,17 @@ public final class ProjectionEdits {
                 .toList();
     }
 
-    private static boolean isAtEnd(ProjectionBuild step, ProjectionBuild build) {
+    private static boolean isRemaining(ProjectionBuild step, ProjectionBuild build) {
         return step.getBaseVersion() == build.getBaseVersion()
-                && step.getFirstRowId() >= build.getFirstRowId()
-                && step.getEndRowId() <= build.getEndRowId()
-                && (step.getFirstRowId() == build.getFirstRowId() || step.getEndRowId() == build.getEndRowId());
+                && listRemainingIds(build).encloses(Range.closedOpen(step.getFirstRowId(), step.getEndRowId()));
+    }
+
+    /** Returns the ids of the rows that no step of {@code build} has added. */
+    static RangeSet<Long> listRemainingIds(ProjectionBuild build) {
+        RangeSet<Long> ids = TreeRangeSet.create(List.of(Range.closedOpen(build.getFirstRowId(), build.getEndRowId())));
+        Lists.partition(build.getAddedIdBoundsList(), 2)
+                .forEach(bounds -> ids.remove(Range.closedOpen(bounds.getFirst(), bounds.getLast())));
+        return ids;
     }
 
     private static boolean canMerge(StoredProjection projection, ProjectionMergeStep step) {
@@ -133,10 +144,19 @@ public final class ProjectionEdits {
     }
 
     private static ProjectionBuild.Builder removeRange(ProjectionBuild build, ProjectionBuild step) {
-        ProjectionBuild.Builder remaining =
-                build.toBuilder().setReadRowCount(build.getReadRowCount() + step.getReadRowCount());
-        return step.getFirstRowId() == build.getFirstRowId()
-                ? remaining.setFirstRowId(step.getEndRowId())
-                : remaining.setEndRowId(step.getFirstRowId());
+        ProjectionBuild.Builder remaining = build.toBuilder()
+                .setReadRowCount(build.getReadRowCount() + step.getReadRowCount())
+                .clearAddedIdBounds();
+        RangeSet<Long> ids = listRemainingIds(build);
+        ids.remove(Range.closedOpen(step.getFirstRowId(), step.getEndRowId()));
+        if (ids.isEmpty()) {
+            return remaining.setFirstRowId(build.getEndRowId());
+        }
+        for (Range<Long> added : ids.complement().subRangeSet(ids.span()).asRanges()) {
+            remaining.addAddedIdBounds(added.lowerEndpoint()).addAddedIdBounds(added.upperEndpoint());
+        }
+        return remaining
+                .setFirstRowId(ids.span().lowerEndpoint())
+                .setEndRowId(ids.span().upperEndpoint());
     }
 }

@@ -1,5 +1,6 @@
 package io.wharf.table.projection.state;
 
+import com.google.common.collect.Range;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.RowIds;
@@ -21,7 +22,6 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;
 import io.wharf.table.write.UploadScope;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +42,9 @@ public final class ProjectionMaintenance {
 
     /** Bounds the work that a restart discards. */
     private static final int BUILD_FILES_PER_THREAD = 4;
+
+    /** The nodes of a group take ranges with the row ids of this many files in turn. */
+    private static final long STRIPE_FILE_COUNT = 32;
 
     /** No query reads the runs of an unfinished build, so their merges wait for many inputs, which rewrites an entry less often. */
     private static final int MAX_BUILT_RUN_COUNT = 64;
@@ -189,43 +192,69 @@ public final class ProjectionMaintenance {
         return createCommit(edit);
     }
 
-    /** Uploads, on all cores, the runs of some rows at one end of the remaining range. {@code base} has the build's base version, and is pinned. */
+    /** Uploads, on all cores, the runs of the first or last remaining rows. {@code base} has the build's base version, and is pinned. */
     public TransactionChanges writeBuildStep(DatabaseState base, BuildOrder order) {
-        ProjectionBuild build = Objects.requireNonNull(projection.build());
+        return findBuildStep(base, order, WorkShare.ALL).orElseThrow().get();
+    }
+
+    /** The same as a task, for the rows of {@code work}. Returns empty if only those of other nodes remain. */
+    public Optional<Supplier<TransactionChanges>> findBuildStep(DatabaseState base, BuildOrder order, WorkShare work) {
+        SegmentTree tree = base.getTableState(table.getDefinition().id()).getTree();
+        List<Range<Long>> ranges =
+                List.copyOf(ProjectionEdits.listRemainingIds(Objects.requireNonNull(projection.build()))
+                        .asRanges());
+        return (order == BuildOrder.OLDEST_FIRST ? ranges : ranges.reversed())
+                .stream()
+                        .flatMap(ids -> selectIds(tree, ids, order, work).stream())
+                        .findFirst()
+                        .map(step -> () -> uploadBuildStep(base, step));
+    }
+
+    private TransactionChanges uploadBuildStep(DatabaseState base, ProjectionBuild step) {
         TableState baseTable = base.getTableState(table.getDefinition().id());
         // The present definition may lack a missing value that the files of the base need.
         ProjectionLayout layout = Objects.requireNonNull(
                         baseTable.getProjections().findProjection(getLayoutId()))
                 .layout();
-        ProjectionBuild.Builder step = ProjectionBuild.newBuilder()
-                .setBaseVersion(base.getVersion())
-                .setFirstRowId(build.getFirstRowId())
-                .setEndRowId(build.getEndRowId());
-        List<ChangedRows> rows = selectRows(baseTable.getTree(), order, step);
+        SegmentTree tree = baseTable.getTree();
+        List<ChangedRows> rows = tree.listSegments(step.getFirstRowId(), step.getEndRowId()).stream()
+                .map(segment -> selectRange(tree, segment, step.getFirstRowId(), step.getEndRowId()))
+                .filter(range -> range.rowCount() > 0)
+                .toList();
         RunUploader uploader = new RunUploader(state.getUploadScope(), List.of(layout), layout.getInputColumns());
         return createCommit(ProjectionEdit.newBuilder()
-                .setBuildStep(step)
+                .setBuildStep(step.toBuilder().setBaseVersion(base.getVersion()))
                 .addAllRuns(uploader.uploadRows(rows, InlineRows.EMPTY)
                         .getUploads(0)
                         .getRunsList()));
     }
 
-    /** Narrows the range of {@code step} to a bounded number of rows, and returns the live ones. */
-    private List<ChangedRows> selectRows(SegmentTree tree, BuildOrder order, ProjectionBuild.Builder step) {
-        List<TableSegment> segments = tree.listSegments(step.getFirstRowId(), step.getEndRowId());
-        List<ChangedRows> rows = new ArrayList<>();
-        for (TableSegment segment : order == BuildOrder.OLDEST_FIRST ? segments : segments.reversed()) {
-            if (step.getReadRowCount() >= getStepRowCount()) {
-                var _ = order == BuildOrder.OLDEST_FIRST
+    /** Returns a part of {@code ids} with a bounded number of rows of {@code work}, or empty if it has none. */
+    private Optional<ProjectionBuild> selectIds(SegmentTree tree, Range<Long> ids, BuildOrder order, WorkShare work) {
+        ProjectionBuild.Builder step =
+                ProjectionBuild.newBuilder().setFirstRowId(ids.lowerEndpoint()).setEndRowId(ids.upperEndpoint());
+        List<TableSegment> segments = tree.listSegments(ids.lowerEndpoint(), ids.upperEndpoint());
+        long stripeIdCount = STRIPE_FILE_COUNT * state.getStorage().getOptions().fileRowCount();
+        boolean ascends = order == BuildOrder.OLDEST_FIRST;
+        boolean hasSegment = false;
+        for (TableSegment segment : ascends ? segments : segments.reversed()) {
+            boolean isOwn = work.hasUnit(Math.max(ids.lowerEndpoint(), segment.getFirstRowId()) / stripeIdCount);
+            if (isOwn && step.getReadRowCount() < getStepRowCount()) {
+                hasSegment = true;
+                step.setReadRowCount(step.getReadRowCount() + segment.getRowCount());
+            } else {
+                // The segment is either before or after those of the step.
+                var _ = hasSegment == ascends
                         ? step.setEndRowId(segment.getFirstRowId())
                         : step.setFirstRowId(segment.getEndRowId());
-                break;
+                if (hasSegment) {
+                    break;
+                }
             }
-            rows.add(selectRange(tree, segment, step.getFirstRowId(), step.getEndRowId()));
-            step.setReadRowCount(step.getReadRowCount() + segment.getRowCount());
         }
-        rows.removeIf(range -> range.rowCount() == 0);
-        return rows;
+        return hasSegment || (segments.isEmpty() && work.isAssignedNode())
+                ? Optional.of(step.build())
+                : Optional.empty();
     }
 
     private long getDueRowCount() {
