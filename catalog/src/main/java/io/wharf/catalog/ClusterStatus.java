@@ -9,7 +9,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** The compute nodes and databases of a cluster. It is read from storage alone, so dead or paused nodes cost no time. */
-public record ClusterStatus(List<NodeStatus> nodes, List<DatabaseStatus> databases, List<String> suspendedTasks) {
+public record ClusterStatus(
+        List<NodeStatus> nodes, List<DatabaseStatus> databases, List<String> suspendedTasks, int formatVersion) {
     /** A node, and the last heartbeat of its current incarnation, if it has written one */
     public record NodeStatus(NodeRecord node, Optional<Heartbeat> heartbeat) {}
 
@@ -54,6 +55,7 @@ public record ClusterStatus(List<NodeStatus> nodes, List<DatabaseStatus> databas
                                 .flatMap(holder ->
                                         ring.listWatchers(holder).stream().findFirst())))
                 .toList();
-        return new ClusterStatus(List.copyOf(nodes.values()), databases, catalog.listSuspendedTasks());
+        return new ClusterStatus(
+                List.copyOf(nodes.values()), databases, catalog.listSuspendedTasks(), topology.formatVersion());
     }
 }

@@ -21,6 +21,8 @@ public enum FormatFeature {
 
     ROLE_LIMITS(7, "a limit of a role"),
 
+    SUBSCRIPTION_REPORTS(7, "stopped subscriptions in the report of a node"),
+
     // Storage nodes do not read the catalog, and their shard map keeps a lower version until the upgrade is finalized.
     AUTOMATIC_PLACEMENT(2, "zones, and replacing silent storage nodes"),
     SILENT_NODE_REMOVAL(5, "replacing a silent storage node that is being removed"),

@@ -127,6 +127,7 @@ class ConsoleTest {
         for (Connection connection : connections) {
             connection.close();
         }
+        awaitText("Group etl is refusing work: 1 of its requests");
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(readGroupPanel("etl"))
                         .contains("Refusals</dt><dd>1<", "<path class=\"refusals\" d=\"M", "<path class=\"p99\" d=\"M")

@@ -850,6 +850,9 @@ class SubscriptionIntegrityTest extends SubscriptionTestBase {
                                 target,
                                 "SELECT FROM pg_stat_subscription WHERE apply_lag > '2 s' AND last_error IS NOT NULL")
                         .isEmpty());
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(cluster.readPage(NODE_ID, "/"))
+                        .contains(" of database " + databaseName + " has stopped."));
     }
 
     @Test

@@ -36,6 +36,11 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
     private static final Logger LOG = LoggerFactory.getLogger(SubscriptionService.class);
     private static final long CHECK_INTERVAL_MILLIS = 200;
 
+    private static final long ERROR_CHECK_INTERVAL_SECONDS = 5;
+
+    /** A subscription whose last attempt has failed. */
+    public record StoppedSubscription(String databaseId, String name) {}
+
     private record WorkerKey(String databaseId, String databaseName, SubscriptionStore.Entry entry) {}
 
     /** The subscriptions of a database when the table of their definitions had {@code changeCount}. */
@@ -49,6 +54,7 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
             Thread.ofPlatform().name("subscriptions").daemon().factory());
     private final Map<String, Definitions> definitionsByDatabaseId = new HashMap<>();
     private final Map<WorkerKey, SubscriptionWorker> workers = new ConcurrentHashMap<>();
+    private volatile List<StoppedSubscription> stoppedSubscriptions = List.of();
 
     /** {@code clusterId} differs between a cluster and its restored copies. */
     public SubscriptionService(SqlService engine, Catalog catalog, CommitService commits, String clusterId) {
@@ -61,6 +67,37 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
                 CHECK_INTERVAL_MILLIS,
                 CHECK_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
+        var _ = timer.scheduleWithFixedDelay(
+                FatalErrors.guardTask(this::findStoppedSubscriptions),
+                ERROR_CHECK_INTERVAL_SECONDS,
+                ERROR_CHECK_INTERVAL_SECONDS,
+                TimeUnit.SECONDS);
+    }
+
+    /** Returns those of the databases that this node owns, as of a few seconds ago. It does not block. */
+    public List<StoppedSubscription> getStoppedSubscriptions() {
+        return stoppedSubscriptions;
+    }
+
+    private void findStoppedSubscriptions() {
+        List<StoppedSubscription> stopped = new ArrayList<>();
+        for (DatabaseRecord database : commits.getTopology().getLiveDatabases()) {
+            if (!definitionsByDatabaseId.containsKey(database.id())) {
+                continue;
+            }
+            try (LocalSession session = openSession(database.name(), "")) {
+                SubscriptionStore store = new SubscriptionStore(session);
+                for (SubscriptionStore.Entry entry : store.listEntries()) {
+                    store.findProgress(entry.id())
+                            .filter(progress -> !progress.lastError().isEmpty())
+                            .ifPresent(_ -> stopped.add(new StoppedSubscription(
+                                    database.id(), entry.definition().name())));
+                }
+            } catch (WharfException | StoreUnavailableException error) {
+                LOG.debug("cannot read the subscriptions of database {}", database.id(), error);
+            }
+        }
+        stoppedSubscriptions = List.copyOf(stopped);
     }
 
     @Override

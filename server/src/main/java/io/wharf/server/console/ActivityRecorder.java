@@ -4,7 +4,9 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import io.wharf.commit.CommitService;
 import io.wharf.common.FatalErrors;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.cpu.ProcessCpu;
+import io.wharf.connectors.subscription.SubscriptionService;
 import io.wharf.engine.Engine;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.pgwire.ProtocolServer;
@@ -35,7 +37,12 @@ public final class ActivityRecorder implements AutoCloseable {
             Thread.ofPlatform().name("activity-recorder").daemon().factory());
     private StatementCounts previousTotals = StatementCounts.ZERO;
 
-    public ActivityRecorder(Engine engine, ProtocolServer server, CommitService commits, NodeRuntime runtime) {
+    public ActivityRecorder(
+            Engine engine,
+            ProtocolServer server,
+            CommitService commits,
+            SubscriptionService subscriptions,
+            NodeRuntime runtime) {
         this.engine = engine;
         this.server = server;
         // Windows end at multiples of their length on the wall clock, so that those of a group's nodes can be added.
@@ -49,7 +56,10 @@ public final class ActivityRecorder implements AutoCloseable {
                         runtime.getHttpPort(),
                         request.equals(NodeReport.HEALTH_REQUEST)
                                 ? new NodeReport.Health(runtime.getState(), runtime.getCause())
-                                : null)
+                                : null,
+                        commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.SUBSCRIPTION_REPORTS)
+                                ? subscriptions.getStoppedSubscriptions()
+                                : List.of())
                 .encodeReport());
     }
 
@@ -64,7 +74,10 @@ public final class ActivityRecorder implements AutoCloseable {
         previousTotals = totals;
     }
 
-    private synchronized NodeReport createReport(int httpPort, NodeReport.@Nullable Health health) {
+    private synchronized NodeReport createReport(
+            int httpPort,
+            NodeReport.@Nullable Health health,
+            List<SubscriptionService.StoppedSubscription> stoppedSubscriptions) {
         return new NodeReport(
                 server.getSessionCount(),
                 TimeUnit.NANOSECONDS.toMillis(ProcessCpu.readNodeNanos()),
@@ -72,7 +85,8 @@ public final class ActivityRecorder implements AutoCloseable {
                 List.copyOf(windows).reversed(),
                 selectLongestStatements(engine.listRunningStatements()),
                 httpPort,
-                health);
+                health,
+                stoppedSubscriptions);
     }
 
     /** The limit applies to each user, because the rendering node filters by user. */

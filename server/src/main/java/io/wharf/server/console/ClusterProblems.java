@@ -1,5 +1,6 @@
 package io.wharf.server.console;
 
+import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.engine.access.Visibility;
 import io.wharf.server.node.NodeState;
@@ -7,12 +8,16 @@ import io.wharf.server.node.StorageProcess;
 import io.wharf.store.protocol.Witnesses;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Describes each node that does not serve, with its effect and the remedy. */
+/** Describes each node that does not serve, with its effect and the remedy, each group that refuses work, and each stopped subscription. */
 final class ClusterProblems {
     private static final Set<NodeState> CONNECTABLE_STATES = Set.of(NodeState.UP, NodeState.DEGRADED);
+
+    private static final int REFUSAL_WINDOW_COUNT = 2;
 
     private ClusterProblems() {}
 
@@ -51,7 +56,40 @@ final class ClusterProblems {
                 problems.add("%s declines work: %s.".formatted(nodeId, sample.getCause(nodeId)));
             }
         }
+        addRefusingGroups(sample, visibility, problems);
+        addStoppedSubscriptions(sample, visibility, problems);
         return problems;
+    }
+
+    private static void addRefusingGroups(ClusterSample sample, Visibility visibility, List<String> problems) {
+        Map<String, Long> refusalCountsByGroup = new TreeMap<>();
+        for (NodeRecord node : sample.topology().nodes().values()) {
+            NodeReport report = sample.reports().get(node.getNodeId());
+            if (report != null && visibility.showsUsage(node.getGroupName())) {
+                report.windows().stream()
+                        .limit(REFUSAL_WINDOW_COUNT)
+                        .filter(window -> window.refusalCount() > 0)
+                        .forEach(window ->
+                                refusalCountsByGroup.merge(node.getGroupName(), window.refusalCount(), Long::sum));
+            }
+        }
+        refusalCountsByGroup.forEach((groupName, refusalCount) -> problems.add(
+                "Group %s is refusing work: %d of its requests in the last %d s. Reduce its load, or add a node."
+                        .formatted(
+                                groupName, refusalCount, REFUSAL_WINDOW_COUNT * ActivityRecorder.WINDOW.toSeconds())));
+    }
+
+    private static void addStoppedSubscriptions(ClusterSample sample, Visibility visibility, List<String> problems) {
+        sample.reports().values().stream()
+                .flatMap(report -> report.stoppedSubscriptions().stream())
+                .distinct()
+                .forEach(subscription -> {
+                    DatabaseRecord database = sample.topology().databases().get(subscription.databaseId());
+                    if (database != null && visibility.showsDatabase(database)) {
+                        problems.add("Subscription %s of database %s has stopped. The page Subscriptions has its error."
+                                .formatted(subscription.name(), database.name()));
+                    }
+                });
     }
 
     private static void addStorageProblems(ConsolePage.StorageRow node, List<String> problems) {

@@ -28,7 +28,8 @@ final class HistorySummary {
         }
         if ("definition".equals(row.get("kind"))) {
             definitions.add(row);
-        } else if ("statement".equals(row.get("kind"))) {
+        }
+        if (!"login".equals(row.get("kind"))) {
             totalsByStatement.merge(selectKey(row), row, HistorySummary::addTotals);
             if (totalsByStatement.size() > MAX_STATEMENT_COUNT) {
                 sortStatements()

@@ -1,8 +1,11 @@
 package io.wharf.server.console;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.wharf.connectors.subscription.SubscriptionService;
 import io.wharf.engine.api.RunningStatement;
 import io.wharf.server.node.NodeState;
 import java.io.IOException;
@@ -25,7 +28,10 @@ record NodeReport(
         List<StatementCounts> windows,
         List<RunningStatement> statements,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int httpPort,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Health health) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Health health,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<SubscriptionService.StoppedSubscription> stoppedSubscriptions) {
     /** Asks for {@link #health}. An earlier release sends an empty request, and refuses a report with that field. */
     static final ByteString HEALTH_REQUEST = ByteString.copyFromUtf8("health");
 

@@ -6,6 +6,7 @@ import io.wharf.catalog.ClusterStatus;
 import io.wharf.catalog.Heartbeat;
 import io.wharf.catalog.Lease;
 import io.wharf.catalog.NodeRecord;
+import io.wharf.common.ClusterFormat;
 import io.wharf.server.node.MonitoringServer;
 import io.wharf.server.node.NodeState;
 import io.wharf.server.node.StorageProcess;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param databasesError why {@code databases} is empty, if the catalog could not be read
  * @param zoneRisks a sentence for each zone whose loss would stop storage or a group
  * @param suspendedTasks a sentence for each background task that no node runs, because nodes have exited during it
+ * @param formatVersion the cluster format version, or null if the catalog could not be read
  */
 public record StatusReport(
         String user,
@@ -42,7 +44,8 @@ public record StatusReport(
         List<DatabaseEntry> databases,
         @Nullable String databasesError,
         List<String> zoneRisks,
-        List<String> suspendedTasks) {
+        List<String> suspendedTasks,
+        @Nullable Integer formatVersion) {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(4);
     private static final int MAX_TIMEOUT_COUNT = 8;
 
@@ -86,7 +89,7 @@ public record StatusReport(
                             : CompletableFuture.supplyAsync(
                                     () -> MonitoringServer.probeState(node.host(), node.httpPort()), threads));
         }
-        ClusterStatus status = new ClusterStatus(List.of(), List.of(), List.of());
+        ClusterStatus status = new ClusterStatus(List.of(), List.of(), List.of(), 0);
         Map<Integer, StorageNodeStatus> storageStatuses = Map.of();
         List<String> zoneRisks = List.of();
         String databasesError = "no storage majority is available";
@@ -139,7 +142,8 @@ public record StatusReport(
                 status.databases().stream().map(StatusReport::describeDatabase).toList(),
                 databasesError,
                 zoneRisks,
-                status.suspendedTasks());
+                status.suspendedTasks(),
+                databasesError == null ? status.formatVersion() : null);
     }
 
     /** On a busy machine this process is slow itself, so it waits beyond the timeout while the compute nodes may have storage. */
@@ -196,6 +200,11 @@ public record StatusReport(
                         .append('\n'));
         zoneRisks.forEach(risk -> text.append(risk).append('\n'));
         suspendedTasks.forEach(task -> text.append(task).append('\n'));
+        if (formatVersion != null && formatVersion < ClusterFormat.LATEST_VERSION) {
+            text.append(
+                    "The cluster format version is %d. Once all nodes run this release, wharf cluster finalize-upgrade raises it to %d.%n"
+                            .formatted(formatVersion, ClusterFormat.LATEST_VERSION));
+        }
         if (databasesError != null) {
             return text + "\nThe databases are unknown: " + databasesError;
         }

@@ -246,7 +246,7 @@ public record ComputeNode(
                         clientTls),
                 awaitsSqlPort ? SQL_PORT_TIMEOUT : Duration.ZERO));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
-        runtime.addService(new ActivityRecorder(engine, server, commits, runtime));
+        runtime.addService(new ActivityRecorder(engine, server, commits, subscriptions, runtime));
         ClusterSampler sampler =
                 new ClusterSampler(commits, configuration.storage().witnesses().size());
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);

@@ -33,6 +33,20 @@ class HistorySummaryTest {
     }
 
     @Test
+    void ranksDefinitionsWithOtherStatements() {
+        HistorySummary summary = new HistorySummary();
+        Map<String, Object> definition = new HashMap<>(createRow("CREATE TABLE copy AS TABLE source", 900, 1));
+        definition.put("kind", "definition");
+        summary.addRow(createRow("SELECT ?", 5, 2));
+        summary.addRow(definition);
+
+        assertThat(summary.listCostliestStatements())
+                .extracting(row -> row.get("query"))
+                .containsExactly("CREATE TABLE copy AS TABLE source", "SELECT ?");
+        assertThat(summary.listRecentDefinitions()).containsExactly(definition);
+    }
+
+    @Test
     void keepsTheNewestErrors() {
         HistorySummary summary = new HistorySummary();
         for (long index = 0; index < 100; index++) {
