@@ -14,6 +14,8 @@ public enum FormatFeature {
 
     SLOW_STATE(7, "the node state slow"),
 
+    GROUP_MERGES(7, "merging the runs of a write on the nodes of its group"),
+
     PAGE_READS(7, "reading pages of several objects in one request"),
 
     POINT_RESERVATIONS(7, "reserving a table for each batch of point writes"),

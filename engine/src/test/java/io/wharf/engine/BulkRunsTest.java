@@ -10,14 +10,17 @@ import io.wharf.table.state.TableState;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The runs that a bulk write commits, on the local node alone and divided among the workers of the remote one. */
 @Tag("slow")
-class BulkRunsTest extends EngineTestBase {
+class BulkRunsTest extends StoredIndexTestBase {
     private static final String MERGE = "MERGE INTO parcels t USING source s ON t.id = s.id ";
     private static final String INSERT_CLAUSE =
             " WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.v, timestamp '2027-02-01', 'new', s.v, 'n' || s.id)";
@@ -52,6 +55,7 @@ class BulkRunsTest extends EngineTestBase {
     void addsOneRunFromTheRowsOfTheKeyJoin(boolean isDistributed) {
         List<ProjectionAccess.Status> before = describeProjections();
         long readCount = countUploadReads(isDistributed);
+        assertThat(countIndexRuns()).isOne();
 
         selectSession(isDistributed)
                 .execute(MERGE + "WHEN MATCHED AND s.v = 1 THEN DELETE WHEN MATCHED AND s.v > 2 THEN"
@@ -62,6 +66,7 @@ class BulkRunsTest extends EngineTestBase {
         assertThat(describeProjections())
                 .extracting(ProjectionAccess.Status::runCount)
                 .isEqualTo(before.stream().map(status -> status.runCount() + 1).toList());
+        assertThat(countIndexRuns()).isEqualTo(2);
         assertThat(group.finishedQueryCount.get() > 0).isEqualTo(isDistributed);
         assertEqualToScans();
     }
@@ -102,6 +107,22 @@ class BulkRunsTest extends EngineTestBase {
         assertEqualToScans();
     }
 
+    /** The commit omits a file without live rows, so the later ones get other ids than the merged run has for them. */
+    @Test
+    void keepsTheRunsOfFilesIfOneIsDropped() {
+        local.execute("""
+                INSERT INTO parcels (id, code) SELECT n, 'c' || n % 30011 FROM generate_series(40001, 60000) n;
+                DELETE FROM parcels WHERE id BETWEEN 43000 AND 51000""");
+
+        assertThat(countIndexRuns()).isGreaterThan(4);
+        assertEqualToScans();
+    }
+
+    private int countIndexRuns() {
+        return readNewestState(state ->
+                findTable(state).getIndexes().indexes().getLast().runs().size());
+    }
+
     private TestSession selectSession(boolean isDistributed) {
         return isDistributed ? remote : local;
     }
@@ -133,6 +154,11 @@ class BulkRunsTest extends EngineTestBase {
     private void assertEqualToScans() {
         assertThat((int) readNewestState(ProjectionContents::assertEqualToScans))
                 .isEqualTo(2);
+        String sql = IntStream.range(0, 180)
+                .mapToObj(index -> "'%s%d'".formatted("cnu".charAt(index % 3), index / 3 * 502))
+                .collect(Collectors.joining(", ", "SELECT id, code FROM parcels WHERE code IN (", ") ORDER BY id"));
+        assertThat(findSearchedIndexes(sql)).isEqualTo("by_code");
+        assertSameAsScan(local, sql);
     }
 
     private <T> T readNewestState(Function<DatabaseState, T> reader) {

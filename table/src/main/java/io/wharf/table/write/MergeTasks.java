@@ -2,6 +2,8 @@ package io.wharf.table.write;
 
 import io.wharf.data.TableDefinition;
 import io.wharf.table.TaskThreads;
+import io.wharf.table.index.IndexLayout;
+import io.wharf.table.index.MergedFileRuns;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.run.RunMerger;
 import io.wharf.table.proto.RunMergeResult;
@@ -21,12 +23,20 @@ public record MergeTasks(UploadScope scope, TableDefinition table) implements Me
     }
 
     public RunMergeResult runTask(RunMergeTask task) {
-        ProjectionLayout layout = ProjectionLayout.listLayouts(table).stream()
-                .filter(candidate -> candidate.getId() == task.getLayoutId())
-                .findFirst()
-                .orElseThrow();
-        return RunMergeResult.newBuilder()
-                .addAllProjectionParts(RunMerger.runTask(scope, layout.getShape(), task.getProjection(), _ -> {}))
-                .build();
+        RunMergeResult.Builder result = RunMergeResult.newBuilder();
+        if (task.hasIndex()) {
+            IndexLayout layout = IndexLayout.listLayouts(table).stream()
+                    .filter(candidate -> candidate.getId() == task.getLayoutId())
+                    .findFirst()
+                    .orElseThrow();
+            result.addAllIndexParts(MergedFileRuns.runTask(scope, layout, task.getIndex()));
+        } else {
+            ProjectionLayout layout = ProjectionLayout.listLayouts(table).stream()
+                    .filter(candidate -> candidate.getId() == task.getLayoutId())
+                    .findFirst()
+                    .orElseThrow();
+            result.addAllProjectionParts(RunMerger.runTask(scope, layout.getShape(), task.getProjection(), _ -> {}));
+        }
+        return result.build();
     }
 }

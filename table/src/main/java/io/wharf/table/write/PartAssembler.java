@@ -3,6 +3,8 @@ package io.wharf.table.write;
 import com.google.common.base.Verify;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.Cancellation;
+import io.wharf.common.FutureResults;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.DataFile;
@@ -11,6 +13,7 @@ import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.MergedFileRuns;
 import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyCheck;
@@ -33,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -234,18 +238,30 @@ public final class PartAssembler {
     public Workspace finishWrite(MergeTaskRunner runner) {
         new UniqueChecks(scope.storage(), staged)
                 .checkNewRows(original.getCounters().nextStagedId(), Set.of());
-        boolean hasPartialFiles =
-                filesByPartIndex.values().stream().flatMap(List::stream).anyMatch(DataFileDescriptor::hasBases);
+        List<DataFileDescriptor> files =
+                filesByPartIndex.values().stream().flatMap(List::stream).toList();
+        boolean hasPartialFiles = files.stream().anyMatch(DataFileDescriptor::hasBases);
         Workspace target = hasPartialFiles
                 ? workspace.recordBaseVersion(original.getDefinition().id())
                 : workspace;
-        TableState table = original.getProjections().isEmpty()
-                ? staged
-                : ProjectionDeltas.addStatement(
-                        workspace.describeWrite(original.getDefinition().id()),
-                        staged,
-                        ProjectionDeltas.mergeParts(scope, original, List.copyOf(deltasByPartIndex.values()), runner));
-        return target.withDeletes(table).recordStepKeys(workspace, masked);
+        CompletableFuture<MergedFileRuns> indexRuns = CompletableFuture.supplyAsync(
+                Cancellation.propagateCancellation(() -> MergedFileRuns.mergeRuns(scope.storage(), files, runner)),
+                Thread::startVirtualThread);
+        try {
+            TableState table = original.getProjections().isEmpty()
+                    ? staged
+                    : ProjectionDeltas.addStatement(
+                            workspace.describeWrite(original.getDefinition().id()),
+                            staged,
+                            ProjectionDeltas.mergeParts(
+                                    scope, original, List.copyOf(deltasByPartIndex.values()), runner));
+            return target.withDeletes(table)
+                    .addMergedRuns(original.getDefinition().id(), FutureResults.awaitResult(indexRuns))
+                    .recordStepKeys(workspace, masked);
+        } finally {
+            // No task may upload once the caller has unpinned the snapshot.
+            indexRuns.handle((_, _) -> true).join();
+        }
     }
 
     private static WrittenPart parsePart(ByteString bytes) {

@@ -7,6 +7,7 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.encoding.RowBatchEncoding;
+import io.wharf.table.index.MergedFileRuns;
 import io.wharf.table.index.RecentKeys;
 import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.partial.PartialRow;
@@ -46,6 +47,7 @@ import org.pcollections.PStack;
  * @param replacedChunkKeys the {@link TransientKeys} of the chunks that are no longer in the view
  * @param stepKeys the keys of unique indexes and foreign keys that the view does not show
  * @param baseVersions each base of the uncommitted partial rows is referenced by one of these versions
+ * @param mergedRuns replace the runs of uncommitted files in the commit
  */
 record StagedTable(
         StagedDeletes deletes,
@@ -55,11 +57,28 @@ record StagedTable(
         @Nullable TableSegment movedChunk,
         PStack<RowBatch> replacedChunkKeys,
         StepKeys stepKeys,
-        PSet<Long> baseVersions) {
+        PSet<Long> baseVersions,
+        PStack<MergedFileRuns> mergedRuns) {
     static final StagedTable UNCHANGED = new StagedTable(
-            StagedDeletes.EMPTY, false, Map.of(), null, null, ConsPStack.empty(), StepKeys.EMPTY, HashTreePSet.empty());
+            StagedDeletes.EMPTY,
+            false,
+            Map.of(),
+            null,
+            null,
+            ConsPStack.empty(),
+            StepKeys.EMPTY,
+            HashTreePSet.empty(),
+            ConsPStack.empty());
     static final StagedTable REPLACED = new StagedTable(
-            StagedDeletes.EMPTY, true, Map.of(), null, null, ConsPStack.empty(), StepKeys.EMPTY, HashTreePSet.empty());
+            StagedDeletes.EMPTY,
+            true,
+            Map.of(),
+            null,
+            null,
+            ConsPStack.empty(),
+            StepKeys.EMPTY,
+            HashTreePSet.empty(),
+            ConsPStack.empty());
 
     StagedTable withDeletes(StagedDeletes newDeletes) {
         return new StagedTable(
@@ -70,12 +89,21 @@ record StagedTable(
                 movedChunk,
                 replacedChunkKeys,
                 stepKeys,
-                baseVersions);
+                baseVersions,
+                mergedRuns);
     }
 
     StagedTable withMovedChunk(TableSegment chunk) {
         return new StagedTable(
-                deletes, replacesRows, sourceVersions, sharedIndexes, chunk, replacedChunkKeys, stepKeys, baseVersions);
+                deletes,
+                replacesRows,
+                sourceVersions,
+                sharedIndexes,
+                chunk,
+                replacedChunkKeys,
+                stepKeys,
+                baseVersions,
+                mergedRuns);
     }
 
     StagedTable addReplacedChunkKeys(List<RowBatch> batches) {
@@ -90,7 +118,8 @@ record StagedTable(
                 movedChunk,
                 ConsPStack.from(distinctBatches),
                 stepKeys,
-                baseVersions);
+                baseVersions,
+                mergedRuns);
     }
 
     StagedTable withStepKeys(StepKeys newKeys) {
@@ -102,7 +131,8 @@ record StagedTable(
                 movedChunk,
                 replacedChunkKeys,
                 newKeys,
-                baseVersions);
+                baseVersions,
+                mergedRuns);
     }
 
     StagedTable withBaseVersion(long version) {
@@ -114,7 +144,8 @@ record StagedTable(
                 movedChunk,
                 replacedChunkKeys,
                 stepKeys,
-                HashTreePSet.singleton(version));
+                HashTreePSet.singleton(version),
+                mergedRuns);
     }
 
     StagedTable addBaseVersion(long version) {
@@ -126,7 +157,21 @@ record StagedTable(
                 movedChunk,
                 replacedChunkKeys,
                 stepKeys,
-                baseVersions.plus(version));
+                baseVersions.plus(version),
+                mergedRuns);
+    }
+
+    StagedTable addMergedRuns(MergedFileRuns runs) {
+        return new StagedTable(
+                deletes,
+                replacesRows,
+                sourceVersions,
+                sharedIndexes,
+                movedChunk,
+                replacedChunkKeys,
+                stepKeys,
+                baseVersions,
+                mergedRuns.plus(runs));
     }
 
     /** Returns whether the staged rows of {@code view} and the rows of {@code committed} are under one primary key. */
@@ -183,6 +228,7 @@ record StagedTable(
                 encodeChunk(committed, view, segment, write);
             }
         }
+        mergedRuns.forEach(runs -> runs.replaceRuns(write.getFilesBuilderList()));
         if (write.getFilesOrBuilderList().stream()
                 .anyMatch(file -> file.getFile().hasBases() || (committed != null && file.hasSourceVersion()))) {
             write.addAllBaseVersions(new TreeSet<>(baseVersions));

@@ -12,6 +12,7 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.index.IndexLayout;
+import io.wharf.table.index.MergedFileRuns;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.partial.PartialRowList;
@@ -291,7 +292,13 @@ public final class TableWriter implements AutoCloseable {
         }
         checkUniqueIndexes(table);
         fileWriter.close();
-        return deleting.withWrite(addDelta(table)).recordStepKeys(workspace, masked);
+        MergedFileRuns runs = MergedFileRuns.mergeRuns(
+                storage,
+                fileWriter.finishFiles(),
+                new MergeTasks(workspace.getUploadScope(), original.getDefinition()));
+        return deleting.withWrite(addDelta(table))
+                .addMergedRuns(original.getDefinition().id(), runs)
+                .recordStepKeys(workspace, masked);
     }
 
     /** Returns {@code table}, which has all changes of the statement, with their projection delta if that is large. */

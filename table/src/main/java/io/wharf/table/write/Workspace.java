@@ -17,6 +17,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.encoding.DefinitionEncoding;
+import io.wharf.table.index.MergedFileRuns;
 import io.wharf.table.index.RunGroup;
 import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.index.StoredIndex;
@@ -334,7 +335,8 @@ public final class Workspace {
                 null,
                 ConsPStack.empty(),
                 StepKeys.EMPTY,
-                source.getStagedTable(sourceId).baseVersions().plus(source.base.getVersion()));
+                source.getStagedTable(sourceId).baseVersions().plus(source.base.getVersion()),
+                ConsPStack.empty());
         Workspace sharing = new Workspace(
                 scope,
                 base,
@@ -720,6 +722,13 @@ public final class Workspace {
     Workspace recordBaseVersion(long tableId) {
         return withStagedTable(
                 view.getTableState(tableId), getStagedTable(tableId).addBaseVersion(base.getVersion()));
+    }
+
+    Workspace addMergedRuns(long tableId, MergedFileRuns runs) {
+        return runs.indexes().isEmpty()
+                ? this
+                : withStagedTable(
+                        view.getTableState(tableId), getStagedTable(tableId).addMergedRuns(runs));
     }
 
     Workspace withStagedTable(TableState table, StagedTable staged) {

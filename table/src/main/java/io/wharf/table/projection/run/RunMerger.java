@@ -8,6 +8,7 @@ import io.wharf.table.proto.ProjectionMergeStep;
 import io.wharf.table.proto.ProjectionMergeTask;
 import io.wharf.table.proto.ProjectionPart;
 import io.wharf.table.proto.ProjectionRunRecord;
+import io.wharf.table.write.MergeTaskRunner;
 import io.wharf.table.write.UploadScope;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +23,6 @@ public final class RunMerger {
 
     /** A second pass would delay a writer. Each input takes about 200 KB in each task. */
     private static final int MAX_WRITER_FAN_IN = Math.clamp(MemoryPool.HEAP.getHeapBytes() >> 24, MAX_FAN_IN, 1024);
-
-    /** The smallest task of a writer has this part of a data file's rows. */
-    private static final int WRITER_TASKS_PER_FILE = 4;
 
     /** A merge has about this many tasks, within the limits on their size. Each task ends a part. */
     private static final int TASKS_PER_MERGE = 16;
@@ -172,14 +170,9 @@ public final class RunMerger {
                         .toList()));
     }
 
-    /** Returns the size of the tasks of a merge that a writer waits for. They fill {@code slotCount} slots a whole number of times. */
     static long computeTaskEntryCount(TableStorage storage, List<? extends ProjectionRun> runs, int slotCount) {
-        long slotEntryCount = Math.ceilDiv(
-                runs.stream().mapToLong(ProjectionRun::getEntryCount).sum() + 1, slotCount);
-        int fileRowCount = storage.getOptions().fileRowCount();
-        return Math.max(
-                Math.ceilDiv(fileRowCount, WRITER_TASKS_PER_FILE),
-                Math.ceilDiv(slotEntryCount, Math.ceilDiv(slotEntryCount, MAX_TASK_FILE_COUNT * fileRowCount)));
+        return MergeTaskRunner.computeTaskEntryCount(
+                storage, runs.stream().mapToLong(ProjectionRun::getEntryCount).sum(), slotCount);
     }
 
     private static List<ProjectionMergeTask> createTasks(List<StoredRun> inputs, List<long[]> splits) {
