@@ -1,5 +1,6 @@
 package io.wharf.cluster.simulation;
 
+import io.wharf.table.checkpoint.TableImages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.catalog.Catalog;
@@ -28,6 +29,7 @@ import java.util.function.Consumer;
 /** One seeded run: clients and faults on five nodes, then recovery, then the checks of the history and of storage. */
 public final class CommitSimulation {
     static final String MAIN_DATABASE = "freight";
+static final long MIN_STREAM_SEED = 1_000_000;
     private static final String DROPPED_DATABASE = "scratch";
     /** The ingest group has a relay whichever node is the owner. */
     private static final List<String> GROUP_NAMES = List.of("ingest", "ingest", "ingest", "etl", "maintenance");
@@ -62,8 +64,12 @@ public final class CommitSimulation {
     /** Holds for negative seeds, whose tables also get a projection. */
     final boolean writesPartialRows;
 
+/** Holds for the seeds whose absolute value is at least {@link #MIN_STREAM_SEED}. */
+final boolean consumesStreams;
+
     CommitSimulation(long seed, PlantedBug bug, Path directory) {
         this.writesPartialRows = seed < 0;
+this.consumesStreams = Math.abs(seed) >= MIN_STREAM_SEED;
         this.scheduler = Scheduler.createCurrent(seed);
         this.bug = bug;
         this.directory = directory;
@@ -130,7 +136,10 @@ public final class CommitSimulation {
         SimulatedNode reader = new SimulatedNode(this, "reader", nodes.size() + 1);
         reader.startProcess();
         waitUntilSuccessful(reader, workload -> workload.scanTable(MAIN_DATABASE));
-        historiesByDatabaseId.forEach((id, history) -> history.checkOrder(id.equals(databaseId)));
+        if (consumesStreams) {
+waitUntilSuccessful(reader, workload -> workload.consumeStream(MAIN_DATABASE));
+}
+historiesByDatabaseId.forEach((id, history) -> history.checkOrder(id.equals(databaseId)));
     }
 
     /** Half of the faults strike the owner of the main database. */
@@ -191,8 +200,7 @@ public final class CommitSimulation {
             collectorsByService.putIfAbsent(service, new GarbageCollector(service, Duration.ZERO));
             collectorsByService.get(service).collectGarbage();
             try (PinnedSnapshot snapshot = service.openDatabase(MAIN_DATABASE).acquireSnapshot(0, true)) {
-                List<String> neededKeys = snapshot.getState().listObjects().stream()
-                        .map(object -> object.getKey())
+                List<String> neededKeys = TableImages.listAllObjects(snapshot.getState()).stream().map(object -> object.getKey()).distinct()
                         .toList();
                 List<String> storedKeys = store.listAllObjects(log.getDataPrefix()).stream()
                         .map(ObjectStore.ObjectSummary::key)

@@ -41,7 +41,14 @@ class CommitSimulationTest {
         }
     }
 
-    /** A new class loader has other identity hashes, and initializes its classes during the run. */
+    @Test
+void processesEachChangeOfAStreamOnce() throws ReflectiveOperationException {
+for (long index = FIRST_SEED; index < FIRST_SEED + SEED_COUNT / 3; index++) {
+runSeed(LOADER, (CommitSimulation.MIN_STREAM_SEED + index) * (index % 3 == 2 ? -1 : 1), PlantedBug.NONE);
+}
+}
+
+/** A new class loader has other identity hashes, and initializes its classes during the run. */
     @Test
     void repeatsTheRunOfTheSameSeed() throws ReflectiveOperationException {
         ClassLoader newLoader = new SimulationClassLoader();

@@ -168,7 +168,17 @@ final class Workload {
         }
     }
 
-    /** Reads every row, sometimes long after the snapshot was taken. */
+    /** The changes may be read, and committed, long after the snapshot was taken. */
+void consumeStream(String databaseName) {
+CounterTable counters = openCounters(databaseName);
+Runnable delay = () -> scheduler.sleepNanos(scheduler.drawFault(0.4) ? scheduler.drawNanos(MAX_SCAN_DURATION) : 0);
+try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
+delay.run();
+new StreamConsumer(counters, snapshot).consumeChanges(delay);
+}
+}
+
+/** Reads every row, sometimes long after the snapshot was taken. */
     void scanTable(String databaseName) {
         CounterTable counters = openCounters(databaseName);
         try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
