@@ -1,6 +1,5 @@
 package io.wharf.cluster.simulation;
 
-import io.wharf.table.checkpoint.TableImages;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.catalog.Catalog;
@@ -13,6 +12,7 @@ import io.wharf.common.WharfException;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.checkpoint.TableImages;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 /** One seeded run: clients and faults on five nodes, then recovery, then the checks of the history and of storage. */
 public final class CommitSimulation {
     static final String MAIN_DATABASE = "freight";
-static final long MIN_STREAM_SEED = 1_000_000;
+    static final long MIN_STREAM_SEED = 1_000_000;
     private static final String DROPPED_DATABASE = "scratch";
     /** The ingest group has a relay whichever node is the owner. */
     private static final List<String> GROUP_NAMES = List.of("ingest", "ingest", "ingest", "etl", "maintenance");
@@ -64,12 +64,12 @@ static final long MIN_STREAM_SEED = 1_000_000;
     /** Holds for negative seeds, whose tables also get a projection. */
     final boolean writesPartialRows;
 
-/** Holds for the seeds whose absolute value is at least {@link #MIN_STREAM_SEED}. */
-final boolean consumesStreams;
+    /** Holds for the seeds whose absolute value is at least {@link #MIN_STREAM_SEED}. */
+    final boolean consumesStreams;
 
     CommitSimulation(long seed, PlantedBug bug, Path directory) {
         this.writesPartialRows = seed < 0;
-this.consumesStreams = Math.abs(seed) >= MIN_STREAM_SEED;
+        this.consumesStreams = Math.abs(seed) >= MIN_STREAM_SEED;
         this.scheduler = Scheduler.createCurrent(seed);
         this.bug = bug;
         this.directory = directory;
@@ -137,9 +137,9 @@ this.consumesStreams = Math.abs(seed) >= MIN_STREAM_SEED;
         reader.startProcess();
         waitUntilSuccessful(reader, workload -> workload.scanTable(MAIN_DATABASE));
         if (consumesStreams) {
-waitUntilSuccessful(reader, workload -> workload.consumeStream(MAIN_DATABASE));
-}
-historiesByDatabaseId.forEach((id, history) -> history.checkOrder(id.equals(databaseId)));
+            waitUntilSuccessful(reader, workload -> workload.consumeStream(MAIN_DATABASE));
+        }
+        historiesByDatabaseId.forEach((id, history) -> history.checkOrder(id.equals(databaseId)));
     }
 
     /** Half of the faults strike the owner of the main database. */
@@ -200,7 +200,9 @@ historiesByDatabaseId.forEach((id, history) -> history.checkOrder(id.equals(data
             collectorsByService.putIfAbsent(service, new GarbageCollector(service, Duration.ZERO));
             collectorsByService.get(service).collectGarbage();
             try (PinnedSnapshot snapshot = service.openDatabase(MAIN_DATABASE).acquireSnapshot(0, true)) {
-                List<String> neededKeys = TableImages.listAllObjects(snapshot.getState()).stream().map(object -> object.getKey()).distinct()
+                List<String> neededKeys = TableImages.listAllObjects(snapshot.getState()).stream()
+                        .map(object -> object.getKey())
+                        .distinct()
                         .toList();
                 List<String> storedKeys = store.listAllObjects(log.getDataPrefix()).stream()
                         .map(ObjectStore.ObjectSummary::key)

@@ -42,13 +42,13 @@ class CommitSimulationTest {
     }
 
     @Test
-void processesEachChangeOfAStreamOnce() throws ReflectiveOperationException {
-for (long index = FIRST_SEED; index < FIRST_SEED + SEED_COUNT / 3; index++) {
-runSeed(LOADER, (CommitSimulation.MIN_STREAM_SEED + index) * (index % 3 == 2 ? -1 : 1), PlantedBug.NONE);
-}
-}
+    void processesEachChangeOfAStreamOnce() throws ReflectiveOperationException {
+        for (long index = FIRST_SEED; index < FIRST_SEED + SEED_COUNT / 3; index++) {
+            runSeed(LOADER, (CommitSimulation.MIN_STREAM_SEED + index) * (index % 3 == 2 ? -1 : 1), PlantedBug.NONE);
+        }
+    }
 
-/** A new class loader has other identity hashes, and initializes its classes during the run. */
+    /** A new class loader has other identity hashes, and initializes its classes during the run. */
     @Test
     void repeatsTheRunOfTheSameSeed() throws ReflectiveOperationException {
         ClassLoader newLoader = new SimulationClassLoader();

@@ -23,7 +23,7 @@ final class SimulatedNode {
     private static final Duration MAX_OPERATION_INTERVAL = Duration.ofMillis(900);
     private static final Duration MAX_MAINTENANCE_INTERVAL = Duration.ofSeconds(3);
     private static final Duration MAX_CONSUMPTION_INTERVAL = Duration.ofSeconds(12);
-private static final int ZONE_COUNT = 3;
+    private static final int ZONE_COUNT = 3;
     private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(1);
     private static final Duration MAX_DOWNTIME = Duration.ofSeconds(6);
 
@@ -144,9 +144,9 @@ private static final int ZONE_COUNT = 3;
                     current, MAX_MAINTENANCE_INTERVAL, name -> current.maintainProjection(name, EventTable.TABLE_ID));
         }
         if (simulation.consumesStreams) {
-repeatOperation(current, MAX_CONSUMPTION_INTERVAL, current::consumeStream);
-}
-repeatOperation(current, MAX_MAINTENANCE_INTERVAL, _ -> collector.collectGarbage());
+            repeatOperation(current, MAX_CONSUMPTION_INTERVAL, current::consumeStream);
+        }
+        repeatOperation(current, MAX_MAINTENANCE_INTERVAL, _ -> collector.collectGarbage());
     }
 
     private void repeatOperation(Workload current, Duration maxInterval, Consumer<String> operation) {

@@ -1,39 +1,43 @@
 package io.wharf.cluster.simulation;
 
-import io.wharf.common.SqlState;
-import io.wharf.table.proto.ChangePosition;
-import io.wharf.common.memory.MemoryUse;
-import java.util.function.ToLongFunction;
-import io.wharf.data.SchemaChange;
-import io.wharf.table.write.TableWriter;
-import io.wharf.commit.PositionStates;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.wharf.cluster.inprocess.CounterTable;
-import io.wharf.table.state.ChangePositions;
+import io.wharf.commit.PinnedSnapshot;
+import io.wharf.commit.PositionStates;
+import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
-import io.wharf.data.TableDefinition;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.wharf.common.memory.MemoryPool;
+import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
-import java.util.stream.IntStream;
+import io.wharf.data.SchemaChange;
+import io.wharf.data.SqlType;
+import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewDefinition;
+import io.wharf.data.vector.RowBatch;
+import io.wharf.table.checkpoint.TablePosition;
+import io.wharf.table.proto.ChangePosition;
+import io.wharf.table.state.ChangePositions;
 import io.wharf.table.state.ChangedRowSelector;
 import io.wharf.table.state.DatabaseState;
-import io.wharf.data.SqlType;
-import io.wharf.table.checkpoint.TablePosition;
-import io.wharf.table.write.Workspace;
-import io.wharf.data.vector.RowBatch;
-import io.wharf.commit.PinnedSnapshot;
-import java.util.List;
-import io.wharf.table.state.TableState;
-import io.wharf.data.ViewDefinition;
-import io.wharf.common.memory.MemoryPool;
 import io.wharf.table.state.TableSegment;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.wharf.table.state.TableState;
+import io.wharf.table.write.TableWriter;
+import io.wharf.table.write.Workspace;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
 /**
  * Consumes a stream of the counters. Each commit appends the signed checksum of its changes to a table without a key, so only the position
  * keeps competing consumers from processing a change twice.
  */
 record StreamConsumer(CounterTable counters, PinnedSnapshot snapshot) {
-    private static final List<ColumnDefinition> COLUMNS = List.of(new ColumnDefinition(1, "checksum", SqlType.BIGINT, true));
-    private static final TableDefinition CHECKSUMS = new TableDefinition(201, "public", "checksums", COLUMNS, List.of(), 2);
+    private static final List<ColumnDefinition> COLUMNS =
+            List.of(new ColumnDefinition(1, "checksum", SqlType.BIGINT, true));
+    private static final TableDefinition CHECKSUMS =
+            new TableDefinition(201, "public", "checksums", COLUMNS, List.of(), 2);
     private static final ViewDefinition STREAM = new ViewDefinition(202, "public", "changes", List.of(), "", List.of());
     private static final ChangePositions.Key KEY = new ChangePositions.Key(STREAM.id(), CounterTable.TABLE_ID);
 
@@ -44,13 +48,18 @@ record StreamConsumer(CounterTable counters, PinnedSnapshot snapshot) {
         ChangePosition position = state.getPositions().findPosition(KEY);
         long checksum = computeChecksum(state.getTableState(CounterTable.TABLE_ID));
         if (position == null) {
-            workspace = workspace.applySchemaChanges(List.of(new SchemaChange.CreateRelation(CHECKSUMS), new SchemaChange.CreateRelation(STREAM)));
+            workspace = workspace.applySchemaChanges(
+                    List.of(new SchemaChange.CreateRelation(CHECKSUMS), new SchemaChange.CreateRelation(STREAM)));
         } else {
-            long expectedChecksum = checksum - sumValues(state.getTableState(CHECKSUMS.id()), row -> (Long) row.getFirst());
+            long expectedChecksum =
+                    checksum - sumValues(state.getTableState(CHECKSUMS.id()), row -> (Long) row.getFirst());
             checksum = computePendingChecksum(position);
-            assertThat(checksum).as("checksum of the changes from version %d to %d", position.getVersion(), state.getVersion()).isEqualTo(expectedChecksum);
+            assertThat(checksum)
+                    .as("checksum of the changes from version %d to %d", position.getVersion(), state.getVersion())
+                    .isEqualTo(expectedChecksum);
         }
-        try (TableWriter writer = workspace.openWriter(CHECKSUMS.id(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+        try (TableWriter writer =
+                workspace.openWriter(CHECKSUMS.id(), TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
             var _ = writer.appendRows(RowBatch.of(CHECKSUMS.getColumnTypes(), List.of(List.of(checksum))));
             workspace = writer.finish();
         }
@@ -67,7 +76,8 @@ record StreamConsumer(CounterTable counters, PinnedSnapshot snapshot) {
         if (!ChangePositions.needsEarlierRows(position, table)) {
             return 0;
         }
-        PositionStates.PinnedTable earlier = counters.database.getPositionStates().acquireTable(state, KEY).orElseThrow(this::explainMissingTable);
+        PositionStates.PinnedTable earlier =
+                counters.database.getPositionStates().acquireTable(state, KEY).orElseThrow(this::explainMissingTable);
         try {
             TableState earlierTable = earlier.state().getTableState(KEY.tableId());
             return computeChecksum(selectRows(table, earlierTable)) - computeChecksum(selectRows(earlierTable, table));
@@ -78,27 +88,38 @@ record StreamConsumer(CounterTable counters, PinnedSnapshot snapshot) {
 
     private WharfException explainMissingTable() {
         try (PinnedSnapshot head = counters.database.acquireSnapshot(0, true)) {
-            assertThat(head.getState().getPositions().findPosition(KEY)).as("a position whose rows are gone").isNotEqualTo(snapshot.getState().getPositions().findPosition(KEY));
+            assertThat(head.getState().getPositions().findPosition(KEY))
+                    .as("a position whose rows are gone")
+                    .isNotEqualTo(snapshot.getState().getPositions().findPosition(KEY));
         }
         return new WharfException(SqlState.SERIALIZATION_FAILURE, ChangePositions.CONCURRENT_CONSUMER);
     }
 
     /** The account has no room, so the masks of files are uploaded. */
     private TableState selectRows(TableState table, TableState other) {
-        return ChangedRowSelector.selectRows(table, other,
+        return ChangedRowSelector.selectRows(
+                table,
+                other,
                 new TableDefinition(1, "public", "rows", table.getDefinition().columns(), List.of(), 3),
-                snapshot.getState().getUploadScope(), MemoryPool.HEAP.openAccount(MemoryUse.OPEN_SNAPSHOTS, 0));
+                snapshot.getState().getUploadScope(),
+                MemoryPool.HEAP.openAccount(MemoryUse.OPEN_SNAPSHOTS, 0));
     }
 
     private static long computeChecksum(TableState counters) {
-        return sumValues(counters, row -> HashCommon.murmurHash3(HashCommon.murmurHash3((Long) row.getFirst() + 1) + (Long) row.getLast()));
+        return sumValues(
+                counters,
+                row -> HashCommon.murmurHash3(
+                        HashCommon.murmurHash3((Long) row.getFirst() + 1) + (Long) row.getLast()));
     }
 
     private static long sumValues(TableState table, ToLongFunction<List<Object>> getValue) {
         long sum = 0;
         for (TableSegment segment : table.getTree().listSegments()) {
             RowBatch rows = segment.loadLiveRows(table.getDefinition().columns(), 0);
-            sum += IntStream.range(0, rows.rowCount()).mapToObj(rows::getRow).mapToLong(getValue).sum();
+            sum += IntStream.range(0, rows.rowCount())
+                    .mapToObj(rows::getRow)
+                    .mapToLong(getValue)
+                    .sum();
         }
         return sum;
     }

@@ -169,16 +169,17 @@ final class Workload {
     }
 
     /** The changes may be read, and committed, long after the snapshot was taken. */
-void consumeStream(String databaseName) {
-CounterTable counters = openCounters(databaseName);
-Runnable delay = () -> scheduler.sleepNanos(scheduler.drawFault(0.4) ? scheduler.drawNanos(MAX_SCAN_DURATION) : 0);
-try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
-delay.run();
-new StreamConsumer(counters, snapshot).consumeChanges(delay);
-}
-}
+    void consumeStream(String databaseName) {
+        CounterTable counters = openCounters(databaseName);
+        Runnable delay =
+                () -> scheduler.sleepNanos(scheduler.drawFault(0.4) ? scheduler.drawNanos(MAX_SCAN_DURATION) : 0);
+        try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
+            delay.run();
+            new StreamConsumer(counters, snapshot).consumeChanges(delay);
+        }
+    }
 
-/** Reads every row, sometimes long after the snapshot was taken. */
+    /** Reads every row, sometimes long after the snapshot was taken. */
     void scanTable(String databaseName) {
         CounterTable counters = openCounters(databaseName);
         try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
