@@ -184,7 +184,7 @@ public final class ReferenceTraffic implements Traffic {
 
     @Override
     public void checkResults() throws SQLException {
-        try (Client client = new Client(run.target(), Group.SCIENCE, database)) {
+        try (Client client = new Client(run.target(), Group.ETL, database)) {
             ingest.resolveUnknownOutcomes(client);
             // The server scans the table while the client checks the answers.
             AtomicReference<TableReconciliation.TableSums> sums = new AtomicReference<>();
