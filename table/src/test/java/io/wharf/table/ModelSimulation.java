@@ -24,6 +24,7 @@ import io.wharf.table.state.TableDifference;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.write.Changes;
 import io.wharf.table.write.FoldWriter;
+import io.wharf.table.write.KeyChanges;
 import io.wharf.table.write.StatementChanges;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.TableWriter.RepeatedKeyPolicy;
@@ -305,7 +306,13 @@ final class ModelSimulation {
         Set<Long> changedKeys = findDifferingKeys(transaction.baseRows, committedRows);
         StatementChanges changes =
                 new StatementChanges(Workspace.begin(transaction.workspace.getBase()), transaction.workspace, TABLE_ID);
-        assertSameKeys(changes.findChangedKeys(database.beginTransaction()), changedKeys);
+        assertSameKeys(
+                changes.findChangedKeys(database.beginTransaction(), true).listAllKeys(), changedKeys);
+        KeyChanges unread = changes.findChangedKeys(database.beginTransaction(), false);
+        assertSameKeys(unread.contendedKeys(), Sets.intersection(changedKeys, transaction.findWrittenKeys()));
+        assertSameKeys(
+                unread.otherKeys(),
+                Sets.difference(Sets.intersection(changedKeys, committedRows.keySet()), transaction.findWrittenKeys()));
         Set<Long> discardedKeys = new HashSet<>(random.nextBoolean() ? changedKeys : findConflicts(transaction));
         random.longs(5, 0, KEY_COUNT).forEach(discardedKeys::add);
         assertThat(changes.findWrittenKeys(createKeys(discardedKeys)).cardinality())

@@ -143,7 +143,10 @@ public final class TableBenchmark {
             commitIngest("ingest during merge", INGEST_ROW_COUNT, INGEST_UPSERT_COUNT);
             StatementChanges stale = new StatementChanges(Workspace.begin(workspace.getBase()), workspace, TABLE_ID);
             Workspace head = Workspace.begin(database.head);
-            workspace = measure(name + ": catch-up round", () -> stale.moveOnto(head, stale.findChangedKeys(head)));
+            workspace = measure(
+                    name + ": catch-up round",
+                    () -> stale.moveOnto(
+                            head, stale.findChangedKeys(head, false).contendedKeys()));
         }
         commitWorkspace(name, workspace);
     }

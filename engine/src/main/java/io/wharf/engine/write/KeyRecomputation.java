@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -70,7 +71,7 @@ final class KeyRecomputation {
         this.applierFactory = applierFactory;
         firstChanges = changes;
         recomputedKeys = new GroupTable(write.table().getPrimaryKeyTypes());
-        finder = new StaleChangeFinder(write, change, this::findWrittenKeys);
+        finder = new StaleChangeFinder(write, change, keys -> findWrittenKeys(keys, _ -> true));
     }
 
     /** {@code before} is the workspace to which the statement would now write. The {@link SnapshotChange} has been advanced. */
@@ -78,17 +79,19 @@ final class KeyRecomputation {
         insertsRows = false;
         StaleChanges stale = finder.findStaleChanges(changes, before);
         StatementChanges retained = changes.undoDeletes(stale.removedAddresses());
-        Workspace kept =
-                deleteRows(retained.moveWithoutUniqueChecks(before, stale.primaryKeys()), stale.insertedAddresses());
+        Workspace kept = deleteRows(
+                retained.moveWithoutUniqueChecks(before, stale.listDiscardedKeys()), stale.insertedAddresses());
         try (ChangeApplier applier = applierFactory.apply(kept)) {
             applier.extendInlineLimit();
             RowBatch keys = applyChanges(stale, kept, applier);
             Workspace after = applier.finishChanges();
-            changes.checkUniqueIndexes(after, stale.primaryKeys());
+            changes.checkUniqueIndexes(after, stale.listDiscardedKeys());
             long discardedCount = (long) stale.insertedAddresses().size()
                     + stale.removedAddresses().size();
             if (keys.rowCount() > 0) {
-                BitSet discarded = findWrittenKeys(keys);
+                int staleKeyCount = stale.primaryKeys().rowCount();
+                BitSet discarded =
+                        findWrittenKeys(keys, index -> index < stale.discardedKeyCount() || index >= staleKeyCount);
                 discardedCount += discarded.cardinality();
                 recordWrittenKeys(
                         keys, discarded, new StatementChanges(kept, after, changes.tableId()).findWrittenKeys(keys));
@@ -104,7 +107,7 @@ final class KeyRecomputation {
         }
     }
 
-    /** Returns the stale primary keys, and those of the new changes. */
+    /** Returns the stale primary keys, followed by those of the new changes. */
     private RowBatch applyChanges(StaleChanges stale, Workspace kept, ChangeApplier applier) {
         KeyAnalysis analysis = finder.getAnalysis();
         if (analysis == null) {
@@ -188,8 +191,11 @@ final class KeyRecomputation {
         }
     }
 
-    /** The current workspaces cannot tell, because they also differ in copies of earlier statements' rows. */
-    private BitSet findWrittenKeys(RowBatch keys) {
+    /**
+     * The current workspaces cannot tell, because they also differ in copies of earlier statements' rows. It searches the first run's files
+     * only for the indexes that {@code mayBeWritten} accepts.
+     */
+    private BitSet findWrittenKeys(RowBatch keys, IntPredicate mayBeWritten) {
         if (keys.rowCount() == 0) {
             return new BitSet();
         }
@@ -197,10 +203,10 @@ final class KeyRecomputation {
         BitSet written = new BitSet(groupIds.length);
         IntArrayList otherIndexes = new IntArrayList();
         for (int index = 0; index < groupIds.length; index++) {
-            if (groupIds[index] == GroupTable.ABSENT) {
-                otherIndexes.add(index);
-            } else {
+            if (groupIds[index] != GroupTable.ABSENT) {
                 written.set(index, writtenGroups.get(groupIds[index]));
+            } else if (mayBeWritten.test(index)) {
+                otherIndexes.add(index);
             }
         }
         firstChanges.findWrittenKeys(keys.gather(otherIndexes.elements(), otherIndexes.size())).stream()

@@ -11,6 +11,7 @@ import io.wharf.engine.incremental.RowLookup;
 import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.sql.binder.KeyAnalysis;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.command.WriteKeys;
 import io.wharf.sql.plan.Determinism;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
@@ -22,6 +23,7 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowReader;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.state.RowDifference;
+import io.wharf.table.write.KeyChanges;
 import io.wharf.table.write.StatementChanges;
 import io.wharf.table.write.Workspace;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -38,6 +40,7 @@ final class StaleChangeFinder {
      * The changes to discard and to compute again.
      *
      * @param primaryKeys distinct keys of target rows
+     * @param discardedKeyCount how many of those, from the first on, the transaction may have written
      * @param sourceKeys distinct values of {@link KeyAnalysis#changes}
      * @param insertedAddresses the inserted rows to discard, if the target has no primary key
      * @param appendedAddresses the new rows of such a target that an UPDATE or DELETE has yet to visit
@@ -45,12 +48,17 @@ final class StaleChangeFinder {
      */
     record StaleChanges(
             RowBatch primaryKeys,
+            int discardedKeyCount,
             RowBatch sourceKeys,
             LongList insertedAddresses,
             LongList appendedAddresses,
             LongList removedAddresses) {
-        StaleChanges(RowBatch primaryKeys, RowBatch sourceKeys) {
-            this(primaryKeys, sourceKeys, LongList.of(), LongList.of(), LongList.of());
+        StaleChanges(RowBatch primaryKeys, int discardedKeyCount, RowBatch sourceKeys) {
+            this(primaryKeys, discardedKeyCount, sourceKeys, LongList.of(), LongList.of(), LongList.of());
+        }
+
+        RowBatch listDiscardedKeys() {
+            return KeySets.filterRows(primaryKeys, index -> index < discardedKeyCount);
         }
     }
 
@@ -79,7 +87,11 @@ final class StaleChangeFinder {
 
     /** Compares {@code before} with the workspace to which {@code changes} were written. May throw {@link RerunRequiredException}. */
     StaleChanges findStaleChanges(StatementChanges changes, Workspace before) {
-        RowBatch changedKeys = changes.findChangedKeys(before);
+        WriteKeys writeKeys = write.keys();
+        KeyChanges changedKeys = changes.findChangedKeys(
+                before,
+                write.repeatPolicy() == Write.RepeatPolicy.SKIP_REPEATED_KEY
+                        || (writeKeys != null && writeKeys.skipsMatches()));
         if (analysis == null) {
             return findWithoutKey(changes, changedKeys);
         }
@@ -95,23 +107,28 @@ final class StaleChangeFinder {
             return findByOtherKey(analysis, changes, before, changedKeys, sourceKeys);
         }
         RowBatch joinedKeys = analysis.keepsTargetRows()
-                ? changedKeys
-                : new RestrictedPlan(change).selectSourceKeys(analysis.changes(), changedKeys);
+                ? changedKeys.listAllKeys()
+                : new RestrictedPlan(change).selectSourceKeys(analysis.changes(), changedKeys.listAllKeys());
+        RowBatch contendedKeys = changedKeys.contendedKeys();
+        RowBatch discardedKeys = KeySets.unionKeys(
+                keyTypes,
+                List.of(
+                        KeySets.filterRows(
+                                contendedKeys, new RowIndex(joinedKeys).findMatchingProbes(contendedKeys)::get),
+                        selectEarlierKeys(changes, before, changedKeys),
+                        KeySets.removeNulls(sourceKeys)));
         return new StaleChanges(
-                KeySets.unionKeys(
-                        keyTypes,
-                        List.of(
-                                joinedKeys,
-                                selectEarlierKeys(changes, before, changedKeys),
-                                KeySets.removeNulls(sourceKeys))),
+                KeySets.unionKeys(keyTypes, List.of(discardedKeys, joinedKeys)),
+                discardedKeys.rowCount(),
                 KeySets.unionKeys(analysis.changes().getKeyTypes(), List.of(joinedKeys, sourceKeys)));
     }
 
-    private static RowBatch selectEarlierKeys(StatementChanges changes, Workspace before, RowBatch keys) {
+    private static RowBatch selectEarlierKeys(StatementChanges changes, Workspace before, KeyChanges changedKeys) {
+        RowBatch keys = changedKeys.contendedKeys();
         return KeySets.filterRows(keys, changes.findEarlierWrittenKeys(before, keys)::get);
     }
 
-    private StaleChanges findWithoutKey(StatementChanges changes, RowBatch changedKeys) {
+    private StaleChanges findWithoutKey(StatementChanges changes, KeyChanges changedKeys) {
         List<RowDifference> targetChanges = new ArrayList<>();
         Plans.forEachNode(plan, node -> {
             if (KeyPath.isTargetScan(node)) {
@@ -128,11 +145,12 @@ final class StaleChangeFinder {
         if ((!visitsAppendedRows && targetChanges.stream().anyMatch(rows -> !rows.isEmpty()))
                 || (!removedAddresses.isEmpty() && !canUndo)
                 || change.affectsPlan(plan)
-                || !writtenKeyFinder.apply(changedKeys).isEmpty()) {
+                || !writtenKeyFinder.apply(changedKeys.contendedKeys()).isEmpty()) {
             throw new RerunRequiredException(describeMissingKey());
         }
         return new StaleChanges(
-                KeySets.unionKeys(keyTypes, List.of(changedKeys)),
+                changedKeys.listAllKeys(),
+                changedKeys.contendedKeys().rowCount(),
                 new RowBatch(List.of(), 0),
                 LongList.of(),
                 targetChanges.isEmpty()
@@ -142,8 +160,13 @@ final class StaleChangeFinder {
     }
 
     private StaleChanges findByOtherKey(
-            KeyAnalysis keys, StatementChanges changes, Workspace before, RowBatch changedKeys, RowBatch affectedKeys) {
-        RowBatch writtenKeys = KeySets.filterRows(changedKeys, writtenKeyFinder.apply(changedKeys)::get);
+            KeyAnalysis keys,
+            StatementChanges changes,
+            Workspace before,
+            KeyChanges changedKeys,
+            RowBatch affectedKeys) {
+        RowBatch contendedKeys = changedKeys.contendedKeys();
+        RowBatch writtenKeys = KeySets.filterRows(contendedKeys, writtenKeyFinder.apply(contendedKeys)::get);
         RowBatch collidingKeys = findCollidingInserts(keys, changes, writtenKeys);
         long[] joinedAddresses = keys.join() == null ? new long[0] : findJoinedRows(keys, before.getSnapshot());
         RowBatch sourceKeys = KeySets.unionKeys(
@@ -161,7 +184,7 @@ final class StaleChangeFinder {
                 throw new RerunRequiredException(describeMissingKey());
             }
             return new StaleChanges(
-                    changedKeys, sourceKeys, LongList.of(stagedAddresses), LongList.of(), LongList.of());
+                    contendedKeys, 0, sourceKeys, LongList.of(stagedAddresses), LongList.of(), LongList.of());
         }
         List<RowBatch> primaryKeys = new ArrayList<>(List.of(
                 writtenKeys,
@@ -170,14 +193,15 @@ final class StaleChangeFinder {
         if (keys.join() != null) {
             primaryKeys.add(
                     keys.keepsTargetRows()
-                            ? changedKeys
+                            ? changedKeys.listAllKeys()
                             : readPrimaryKeys(keys, before.getSnapshot(), joinedAddresses));
             RowBatch probes = KeySets.convertKeys(
                     KeySets.removeNulls(sourceKeys), keys.target().getKeyTypes());
             primaryKeys.add(readPrimaryKeys(
                     keys, before.getSnapshot(), lookup.findAddresses(keys.target(), probes, before.getSnapshot())));
         }
-        return new StaleChanges(KeySets.unionKeys(keyTypes, primaryKeys), sourceKeys);
+        RowBatch staleKeys = KeySets.unionKeys(keyTypes, primaryKeys);
+        return new StaleChanges(staleKeys, staleKeys.rowCount(), sourceKeys);
     }
 
     /** Returns the ascending addresses of the target's new and updated rows that a source row may match. */

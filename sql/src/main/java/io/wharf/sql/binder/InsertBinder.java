@@ -239,7 +239,7 @@ final class InsertBinder {
                 Write.Kind.INSERT,
                 Write.RepeatPolicy.FAIL,
                 target.projectChange(change, returning, outer, namespace -> namespace, null),
-                new WriteKeys(rows.outputs(), List.of(), true),
+                new WriteKeys(rows.outputs(), List.of(), true, false),
                 false);
     }
 
@@ -344,7 +344,10 @@ final class InsertBinder {
                         Stream.of(isNew), errorTests.stream(), violations.values().stream())
                 .toList();
         WriteKeys keys = new WriteKeys(
-                KeyAnalysis.selectPrimaryKey(table, proposedRow), KeyAnalysis.selectPrimaryKey(table, oldRow), true);
+                KeyAnalysis.selectPrimaryKey(table, proposedRow),
+                KeyAnalysis.selectPrimaryKey(table, oldRow),
+                true,
+                dependsOnOrder);
         if (onConflict.assignments().isEmpty()) {
             RowChange change = new RowChange(
                     new Plan.Filter(join, Comparisons.combineAlternatives(mustInsert)),

@@ -92,10 +92,15 @@ public record KeyAnalysis(KeyPath changes, KeyPath target, Plan.@Nullable Join j
 
     /** Returns the equalities in the {@code condition} of a MERGE: only those on the primary key if each of its columns has one. */
     static WriteKeys findMergeKeys(
-            Plan source, Plan.TableScan scan, Expression condition, List<List<Expression>> insertedRows) {
+            Plan source,
+            Plan.TableScan scan,
+            Expression condition,
+            List<List<Expression>> insertedRows,
+            boolean everyRowActs) {
+        boolean skipsMatches = !everyRowActs && !insertedRows.isEmpty();
         KeyPath.Link link = KeyPath.findEqualities(scan, source.outputs(), Expressions.splitConjuncts(condition));
         if (link == null || scan.table().primaryKey().isEmpty()) {
-            return new WriteKeys(List.of(), List.of(), false);
+            return new WriteKeys(List.of(), List.of(), false, skipsMatches);
         }
         List<Integer> indexes = link.inner().findPrimaryKeyIndexes();
         if (indexes.isEmpty()) {
@@ -116,7 +121,7 @@ public record KeyAnalysis(KeyPath changes, KeyPath target, Plan.@Nullable Join j
                     .allMatch(index -> haveEqualValues(
                             Expressions.replaceColumns(targetKeys.get(index), values), sourceKeys.get(index)));
         });
-        return new WriteKeys(sourceKeys, targetKeys, keptByInserts);
+        return new WriteKeys(sourceKeys, targetKeys, keptByInserts, skipsMatches);
     }
 
     private static boolean haveEqualValues(Expression left, Expression right) {

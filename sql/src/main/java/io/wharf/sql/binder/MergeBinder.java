@@ -75,7 +75,7 @@ final class MergeBinder {
         target.setDomainTests((index, value) -> selectByAction(
                 actions, action -> action.domainTests().createCondition(index, value), Expressions.FALSE));
         List<List<Expression>> insertedRows = listRows(actions, "INSERT");
-        WriteKeys keys = KeyAnalysis.findMergeKeys(source.plan(), scan, condition, insertedRows);
+        WriteKeys keys = KeyAnalysis.findMergeKeys(source.plan(), scan, condition, insertedRows, everyRowActs);
         boolean joinsOnKey =
                 keys.keptByInserts() && keys.targetKeys().equals(KeyAnalysis.selectPrimaryKey(table, oldRow));
         // In another join, one source row may insert the primary key of a row that another one deletes.

@@ -124,7 +124,7 @@ final class PartitionChanges {
                         Write.Kind.DELETE,
                         Write.RepeatPolicy.FAIL,
                         target.projectChange(change, List.of(), Scope.EMPTY, UnaryOperator.identity(), null),
-                        new WriteKeys(key, key, true),
+                        new WriteKeys(key, key, true, false),
                         true),
                 UnaryOperator.identity());
     }

@@ -191,7 +191,7 @@ final class WriteBinder {
                 oldRow,
                 deletes && returning.isEmpty() ? target.createNullRow() : newRow);
         List<Expression> key = KeyAnalysis.selectPrimaryKey(table, oldRow);
-        WriteKeys keys = new WriteKeys(key, key, true);
+        WriteKeys keys = new WriteKeys(key, key, true, false);
         boolean keepsKey = KeyAnalysis.keepsPrimaryKey(table, oldRow, newRow, keys);
         if (!deletes) {
             target.recordUpdates(oldRow, List.of(newRow));

@@ -9,6 +9,7 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.RowReader;
 import io.wharf.table.TableSnapshot;
+import io.wharf.table.deletes.PageLoads;
 import io.wharf.table.partial.PartialRowList;
 import io.wharf.table.write.TableErrors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -37,8 +38,25 @@ public final class RowDifference {
     public RowDifference(TableSnapshot older, TableSnapshot newer) {
         this.older = (TableState) older;
         this.newer = (TableState) newer;
+        prefetchMasks(this.older.getTree(), this.newer.getTree());
         removedAddresses = subtractRows(this.older, this.newer);
         addedAddresses = subtractRows(this.newer, this.older);
+    }
+
+    /** Loads the layers that a fold or a bulk write has changed, for all files together. */
+    private static void prefetchMasks(SegmentTree older, SegmentTree newer) {
+        if (!older.hasStoredSets() && !newer.hasStoredSets()) {
+            return;
+        }
+        PageLoads loads = new PageLoads();
+        for (TableSegment segment : newer.subtractTree(older)) {
+            TableSegment previous = older.findSegment(segment.getFirstRowId());
+            if (previous != null) {
+                segment.getMask().requestDifference(previous.getMask(), loads);
+                previous.getMask().requestDifference(segment.getMask(), loads);
+            }
+        }
+        loads.loadPages();
     }
 
     public boolean isEmpty() {

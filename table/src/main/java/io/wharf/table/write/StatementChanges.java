@@ -1,7 +1,6 @@
 package io.wharf.table.write;
 
 import io.wharf.data.vector.RowBatch;
-import io.wharf.table.ColumnLists;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.RowReader;
@@ -172,26 +171,25 @@ public record StatementChanges(Workspace before, Workspace after, long tableId) 
     }
 
     /**
-     * Returns the distinct primary keys whose committed or uncommitted rows differ between {@code before} and {@code
-     * newBefore}. A table that was altered, truncated or dropped in between is error 40001.
+     * Returns the primary keys whose committed or uncommitted rows differ between {@code before} and {@code newBefore}. A table that was
+     * altered, truncated or dropped in between is error 40001.
+     *
+     * @param includesAllDeletes false may omit a key that another transaction has deleted and this one has not written, which saves a read of its row
      */
-    public RowBatch findChangedKeys(Workspace newBefore) {
+    public KeyChanges findChangedKeys(Workspace newBefore, boolean includesAllDeletes) {
         checkDefinition(newBefore);
         if (!getView(before).hasPrimaryKey()) {
-            return new RowBatch(List.of(), 0);
+            return new KeyChanges(new RowBatch(List.of(), 0), new RowBatch(List.of(), 0));
         }
-        RowBatch viewKeys = new RowDifference(getView(before), getView(newBefore)).readKeys();
-        // A row that was inserted concurrently, and that an earlier statement now deletes, is in neither view.
-        if (!(hasWrites(before) || hasWrites(newBefore))
-                || before.getStagedTable(tableId).replacesRows()) {
-            return viewKeys;
-        }
-        RowBatch keys = RowBatch.concatenate(
-                ColumnLists.listColumnTypes(getView(before).getKeyColumns()),
-                List.of(viewKeys, new RowDifference(getCommitted(before), getCommitted(newBefore)).readKeys()));
-        BitSet distinct = KeyBatch.encodeKeys(keys).findRepeatedKeys();
-        distinct.flip(0, keys.rowCount());
-        return keys.gather(distinct.stream().toArray(), distinct.cardinality());
+        return before.getStagedTable(tableId).replacesRows()
+                ? KeyChanges.findOwnChanges(getView(before), getView(newBefore))
+                : KeyChanges.findChanges(
+                        describeInput(before), getView(after), describeInput(newBefore), includesAllDeletes);
+    }
+
+    private KeyChanges.Input describeInput(Workspace workspace) {
+        TableState view = getView(workspace);
+        return new KeyChanges.Input(hasWrites(workspace) ? getCommitted(workspace) : view, view);
     }
 
     /**

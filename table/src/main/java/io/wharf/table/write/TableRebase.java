@@ -140,6 +140,11 @@ final class TableRebase {
                                     previousMask.getRecent(), (wordIndex, _) -> layer.requestWord(wordIndex, loads));
                 }
             } else {
+                if (!ownMask.listUncommittedLayers().isEmpty()) {
+                    committedMask.requestDifference(previousMask, loads);
+                    previousMask.requestDifference(committedMask, loads);
+                    ownMask.requestDifference(previousMask, loads);
+                }
                 ownMask.getRecent()
                         .visitDifference(
                                 previousMask.getRecent(),
