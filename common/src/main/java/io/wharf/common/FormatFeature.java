@@ -12,6 +12,8 @@ public enum FormatFeature {
     MERGE_SHARES(7, "dividing a merge among nodes"),
     BACKUP_OBJECT_LISTS(7, "listing the objects of a backup outside its manifest"),
 
+    PACKED_DESCRIPTORS(7, "packed descriptors in checkpoints"),
+
     SLOW_STATE(7, "the node state slow"),
 
     GROUP_MERGES(7, "merging the runs of a write on the nodes of its group"),

@@ -253,7 +253,7 @@ public final class TableStorage implements AutoCloseable {
                         .map(StoredFile.class::cast)
                         .filter(StoredFile::hasKeyColumns)
                         .toList(),
-                StoredFile::warmKeyIndex);
+                file -> file.getKeyIndexes().warmKeyIndex());
     }
 
     /** Prefetches the key indexes of {@code table} that a lookup cannot rule out by their key ranges, nor replace by key slots. */

@@ -278,7 +278,7 @@ class ColdKeySearchTest {
                 if (keyCount == 3000) {
                     assertThat(listFiles(reader))
                             .filteredOn(StoredFile::hasKeySlots)
-                            .allMatch(file -> file.findMappedKeyIndex() == null);
+                            .allMatch(file -> file.getKeyIndexes().findMappedKeyIndex() == null);
                 }
             }
         }

@@ -134,7 +134,7 @@ class DamagedCacheTest {
         database.storage.evictDeletedObjects();
 
         assertThat(MoreFiles.listFiles(objectDirectory)).hasSize(2);
-        assertThat(deleted.isCached()).isFalse();
+        assertThat(deleted.getKeyIndexes().isCached()).isFalse();
     }
 
     private StoredFile loadFile(int rowCount) {

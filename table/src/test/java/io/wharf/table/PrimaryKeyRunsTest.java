@@ -93,8 +93,8 @@ class PrimaryKeyRunsTest {
                             .map(key -> expectedAddresses.getOrDefault(key, TableSnapshot.ABSENT))
                             .toArray());
             assertThat(reader.head.getTable(TABLE_ID).getSegments())
-                    .noneMatch(
-                            segment -> segment.data() instanceof StoredFile file && file.findMappedKeyIndex() != null);
+                    .noneMatch(segment -> segment.data() instanceof StoredFile file
+                            && file.getKeyIndexes().findMappedKeyIndex() != null);
             assertThat(PrimaryKeyRuns.findSearchedIndex(reader.head.getTableState(TABLE_ID)))
                     .isNotNull();
             for (int newKeyCount : List.of(1, 100)) {

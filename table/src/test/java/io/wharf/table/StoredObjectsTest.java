@@ -5,6 +5,7 @@ import static io.wharf.table.TestDatabase.assertFails;
 import static io.wharf.table.TestDatabase.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.common.SqlState;
@@ -16,6 +17,7 @@ import io.wharf.store.ObjectStore;
 import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.key.KeyIndex;
+import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
@@ -133,7 +135,7 @@ class StoredObjectsTest {
         KeyIndex index = file.loadKeyIndex();
         assertThat(reader.scanTable(reader.head)).hasSize(4000);
         assertThat(reader.storage.getReadStatistics().getFetchedBytes()).isGreaterThan(CACHE_CAPACITY_BYTES);
-        assertThat(file.findMappedKeyIndex()).isSameAs(index);
+        assertThat(file.getKeyIndexes().findMappedKeyIndex()).isSameAs(index);
     }
 
     @Test
@@ -260,8 +262,12 @@ class StoredObjectsTest {
                         Arrays.asList(null, null, null, null, null)));
         RowBatch second =
                 RowBatch.of(types, List.of(Arrays.asList(9L, -1.0, "é".repeat(100), new BigDecimal("-2"), null)));
-        assertThat(FileStatisticsEncoding.decodeStatistics(
-                        FileStatisticsEncoding.computeStatistics(columns, List.of(first, second))))
+        StoredFile file = StoredFile.createBase(
+                writer.storage,
+                DataFileDescriptor.newBuilder()
+                        .setStatistics(FileStatisticsEncoding.computeStatistics(columns, List.of(first, second)))
+                        .build());
+        assertThat(Maps.toMap(file.listColumnIds(), file::findStatistics))
                 .isEqualTo(Map.of(
                         0, new ColumnStatistics(5L, 9L, 1, types.get(0), null),
                         1, new ColumnStatistics(-1.0, Double.NaN, 1, types.get(1), null),

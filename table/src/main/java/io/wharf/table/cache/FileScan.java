@@ -117,7 +117,7 @@ public final class FileScan implements AutoCloseable {
     }
 
     private ObjectReference getObject(int fileIndex) {
-        return files.get(fileIndex).getDescriptor().getObject();
+        return files.get(fileIndex).getHead().getObject();
     }
 
     private synchronized void prefetchFooters(int fileIndex) {

@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind kind)
         implements RangeReader, ParquetReader.PageSource {
     static PagedFile openFile(BlockCache cache, StoredFile file, ReadKind kind) {
-        ObjectReference object = file.getDescriptor().getObject();
+        ObjectReference object = file.getHead().getObject();
         PageIndex index = cache.loadMetadata(
                 object,
                 PageIndex.class,
@@ -104,6 +104,6 @@ record PagedFile(BlockCache cache, StoredFile file, PageIndex index, ReadKind ki
     }
 
     private ObjectReference getObject() {
-        return file.getDescriptor().getObject();
+        return file.getHead().getObject();
     }
 }

@@ -55,7 +55,7 @@ final class PagedRowReader {
 
     /** See {@link DataFileCache#startRowRead}. */
     Supplier<RowBatch> startRowRead(StoredFile file, List<ColumnDefinition> columns, int[] positions) {
-        return cache.startAfterMetadata(file.getDescriptor().getObject(), PageIndex.class, () -> {
+        return cache.startAfterMetadata(file.getHead().getObject(), PageIndex.class, () -> {
             PagedFile pagedFile = PagedFile.openFile(
                     cache, file, positions.length > MAX_LOOKUP_ROW_COUNT ? ReadKind.SCAN : ReadKind.LOOKUP);
             PageIndex.Selection selection = selectPages(pagedFile.index(), columns, positions);
@@ -106,7 +106,7 @@ final class PagedRowReader {
     RowStream streamRows(StoredFile file, List<ColumnDefinition> columns) {
         PagedFile pagedFile = PagedFile.openFile(cache, file, ReadKind.SCAN);
         ParquetReader reader = new ParquetReader(pagedFile.index(), pagedFile);
-        long largeValueBytes = file.getDescriptor().getLargeValueBytesMap().values().stream()
+        long largeValueBytes = file.getHead().getLargeValueBytesMap().values().stream()
                 .mapToLong(Integer::longValue)
                 .sum();
         int batchRowCount = Math.clamp(MAX_FETCH_BYTES / (largeValueBytes + 1), 1, ParquetWriter.PAGE_ROW_COUNT);

@@ -61,7 +61,7 @@ public final class ParquetFileCache implements DataFileCache {
         if (hasAllColumns(file)) {
             return 0;
         }
-        PageIndex index = cache.findMetadata(storedFile.getDescriptor().getObject(), PageIndex.class);
+        PageIndex index = cache.findMetadata(storedFile.getHead().getObject(), PageIndex.class);
         if (index == null) {
             long meanColumnBytes = file.getColumnBytes() / Math.max(1, storedFile.countColumns());
             return Math.max(
@@ -77,7 +77,7 @@ public final class ParquetFileCache implements DataFileCache {
             return file.getColumnBytes() / Math.max(1, file.countColumns()) * columns.size();
         } else if (hasAllColumns(file)) {
             return 0;
-        } else if (cache.findMetadata(file.getDescriptor().getObject(), PageIndex.class) == null) {
+        } else if (cache.findMetadata(file.getHead().getObject(), PageIndex.class) == null) {
             return estimateMissingBytes(file, columns);
         }
         for (int index = 0; index < columns.size(); index++) {
@@ -143,7 +143,7 @@ public final class ParquetFileCache implements DataFileCache {
         }
         return file.isPaged()
                 ? pagedRows.streamRows(file, columns)
-                : readUnpagedColumns(file.getDescriptor().getObject(), columns);
+                : readUnpagedColumns(file.getHead().getObject(), columns);
     }
 
     @Override
@@ -231,7 +231,7 @@ public final class ParquetFileCache implements DataFileCache {
         if (columnCount == 0) {
             return null;
         }
-        int[] slotIndexes = RowSlotDecoder.listSlotIndexes(file.getDescriptor().getRowSlots(), positions);
+        int[] slotIndexes = RowSlotDecoder.listSlotIndexes(file.getHead().getRowSlots(), positions);
         return slotRows.areSlotsCheaper(
                         file, columnCount, slotIndexes, estimateMissingBytesQuickly(file, storedColumns))
                 ? slotIndexes

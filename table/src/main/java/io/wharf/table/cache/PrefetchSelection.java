@@ -34,6 +34,7 @@ public final class PrefetchSelection {
 
     private static boolean overlapsLocalRows(TableState table, StoredFile file) {
         return table.getTree().listSegments(0, Long.MAX_VALUE, file.getKeyRange()).stream()
-                .anyMatch(segment -> !(segment.getRows() instanceof StoredFile other) || other.isCached());
+                .anyMatch(segment -> !(segment.getRows() instanceof StoredFile other)
+                        || other.getKeyIndexes().isCached());
     }
 }

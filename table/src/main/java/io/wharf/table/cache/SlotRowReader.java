@@ -35,7 +35,7 @@ record SlotRowReader(BlockCache cache, PagedRowReader pagedRows) {
         if (slotIndexes.length == 0 || missingBytes == 0) {
             return false;
         }
-        SlotArray slots = file.getDescriptor().getRowSlots().getSlots();
+        SlotArray slots = file.getHead().getRowSlots().getSlots();
         long slotBytes = (long) slotIndexes.length * (slots.getSlotBytes() + RANGE_COST_BYTES);
         // Each row needs at most about a block of each column, and all rows at most what lies between the first and the
         // last.
@@ -43,17 +43,17 @@ record SlotRowReader(BlockCache cache, PagedRowReader pagedRows) {
         long spannedBytes =
                 missingBytes * (slotIndexes[slotIndexes.length - 1] - slotIndexes[0]) / slots.getSlotCount();
         long pageBytes = Math.min(blockBytes * slotIndexes.length, blockBytes + spannedBytes);
-        boolean hasMetadata = cache.findMetadata(file.getDescriptor().getObject(), PageIndex.class) != null;
+        boolean hasMetadata = cache.findMetadata(file.getHead().getObject(), PageIndex.class) != null;
         return slotBytes < Math.min(pageBytes, missingBytes) + (hasMetadata ? 0 : METADATA_BYTES);
     }
 
     /** {@code slotIndexes} is the result of {@link RowSlotDecoder#listSlotIndexes}. */
     Supplier<RowBatch> startRowRead(
             StoredFile file, List<ColumnDefinition> columns, int[] positions, int[] slotIndexes, SlotBatch batch) {
-        RowSlots slots = file.getDescriptor().getRowSlots();
+        RowSlots slots = file.getHead().getRowSlots();
         List<Supplier<ByteBuffer>> contents = new ArrayList<>(slotIndexes.length);
         for (int slotIndex : slotIndexes) {
-            contents.add(batch.addSlot(file.getDescriptor().getObject(), slots.getSlots(), slotIndex));
+            contents.add(batch.addSlot(file.getHead().getObject(), slots.getSlots(), slotIndex));
         }
         List<ColumnDefinition> largeColumns = listLargeColumns(file, columns);
         Supplier<RowBatch> largeValues =
@@ -76,7 +76,7 @@ record SlotRowReader(BlockCache cache, PagedRowReader pagedRows) {
     static List<ColumnDefinition> listLargeColumns(StoredFile file, List<ColumnDefinition> columns) {
         List<ColumnDefinition> largeColumns = new ArrayList<>(0);
         for (ColumnDefinition column : columns) {
-            if (RowSlotDecoder.findColumnIndex(file.getDescriptor().getRowSlots(), column.id()) < 0) {
+            if (RowSlotDecoder.findColumnIndex(file.getHead().getRowSlots(), column.id()) < 0) {
                 largeColumns.add(column);
             }
         }

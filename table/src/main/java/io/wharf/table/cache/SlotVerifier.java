@@ -15,7 +15,6 @@ import io.wharf.table.proto.RowSlots;
 import io.wharf.table.slot.KeySlotDecoder;
 import io.wharf.table.slot.RowSlotDecoder;
 import io.wharf.table.slot.SlotBatch;
-import io.wharf.table.state.FileStatisticsEncoding;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -39,10 +38,10 @@ public final class SlotVerifier {
                 ColumnLists.listColumnTypes(file.getKeyColumns()),
                 file.readColumns(file.getKeyColumns()).readAllBatches());
         KeyBatch keys = KeyBatch.encodeKeys(keyColumns);
-        KeySlots slots = file.getDescriptor().getKeySlots();
+        KeySlots slots = file.getHead().getKeySlots();
         SlotBatch batch = file.getStorage().getFileCache().createSlotBatch();
         List<KeySlotDecoder> decoders = IntStream.range(0, slots.getSlots().getSlotCount())
-                .mapToObj(index -> batch.addSlot(file.getDescriptor().getObject(), slots.getSlots(), index))
+                .mapToObj(index -> batch.addSlot(file.getHead().getObject(), slots.getSlots(), index))
                 .toList()
                 .stream()
                 .map(content -> new KeySlotDecoder(content.get(), keys.hasHashedCodes()))
@@ -62,13 +61,12 @@ public final class SlotVerifier {
     }
 
     private static Optional<String> findDifferentValue(StoredFile file) {
-        RowSlots slots = file.getDescriptor().getRowSlots();
-        List<ColumnDefinition> columns =
-                FileStatisticsEncoding.decodeStatistics(file.getDescriptor().getStatistics()).entrySet().stream()
-                        .filter(entry -> RowSlotDecoder.findColumnIndex(slots, entry.getKey()) >= 0)
-                        .map(entry -> new ColumnDefinition(
-                                entry.getKey(), "", entry.getValue().storedType(), false))
-                        .toList();
+        RowSlots slots = file.getHead().getRowSlots();
+        List<ColumnDefinition> columns = file.listColumnIds().stream()
+                .filter(id -> RowSlotDecoder.findColumnIndex(slots, id) >= 0)
+                .map(id -> new ColumnDefinition(
+                        id, "", Objects.requireNonNull(file.findStatistics(id)).storedType(), false))
+                .toList();
         if (columns.isEmpty()) {
             return Optional.empty();
         }
@@ -93,11 +91,11 @@ public final class SlotVerifier {
 
     private static List<@Nullable ColumnVector> readSlots(
             StoredFile file, List<ColumnDefinition> columns, int[] positions) {
-        RowSlots slots = file.getDescriptor().getRowSlots();
+        RowSlots slots = file.getHead().getRowSlots();
         SlotBatch batch = file.getStorage().getFileCache().createSlotBatch();
         RowSlotDecoder decoder = new RowSlotDecoder(slots, file.getRowCount(), columns, positions);
         Arrays.stream(RowSlotDecoder.listSlotIndexes(slots, positions))
-                .mapToObj(index -> batch.addSlot(file.getDescriptor().getObject(), slots.getSlots(), index))
+                .mapToObj(index -> batch.addSlot(file.getHead().getObject(), slots.getSlots(), index))
                 .toList()
                 .forEach(content -> decoder.decodeSlot(content.get()));
         return decoder.buildColumns();

@@ -44,6 +44,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,7 +126,8 @@ public final class Checkpoint {
                         .forEach(chunk -> relation.addChunks(chunk.object()).addChunkHashes(chunk.hash()));
             }
         }
-        if (root.getPositionsCount() > 0
+        if (TableChunks.packsDescriptors(state.getStorage())
+                || root.getPositionsCount() > 0
                 || root.getRelationsOrBuilderList().stream().anyMatch(relation -> relation.getProjectionsCount() > 0)
                 || chunksByTableId.values().stream()
                         .anyMatch(chunks -> chunks.table().getTree().hasStoredSets())) {
@@ -257,7 +259,8 @@ public final class Checkpoint {
             throw new WharfException(
                     SqlState.DATA_CORRUPTED, "checkpoint chunk " + object.getKey() + " cannot be parsed", exception);
         }
-        FormatVersions.checkVersion("checkpoint chunk", chunk.getFormatVersion(), FormatVersions.CHECKPOINT_CHUNK);
+        FormatVersions.checkVersion(
+                "checkpoint chunk", chunk.getFormatVersion(), FormatVersions.LATEST_CHECKPOINT_CHUNK);
         return chunk;
     }
 
@@ -269,13 +272,10 @@ public final class Checkpoint {
             Set<SharedPages> chargedPages) {
         budget.addBytes(0);
         CheckpointChunk chunk = readChunk(storage, object);
-        return chunk.getSegmentsList().stream()
-                .map(stored -> chargeSegment(
-                        storage,
-                        table.getDefinition(),
-                        SegmentEncoding.decodeSegment(storage, table, stored),
-                        budget,
-                        chargedPages))
+        Stream<TableSegment> segments = chunk.getFileShapesCount() > 0
+                ? PackedFiles.decodeChunk(storage, table, chunk)
+                : chunk.getSegmentsList().stream().map(stored -> SegmentEncoding.decodeSegment(storage, table, stored));
+        return segments.map(segment -> chargeSegment(storage, table.getDefinition(), segment, budget, chargedPages))
                 .toList();
     }
 

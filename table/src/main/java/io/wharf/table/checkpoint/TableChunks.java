@@ -3,12 +3,15 @@ package io.wharf.table.checkpoint;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.wharf.common.FormatFeature;
+import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.MemoryChunk;
 import io.wharf.table.state.SegmentEncoding;
 import io.wharf.table.state.SegmentTree;
+import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.UploadScope;
@@ -84,6 +87,10 @@ record TableChunks(TableState table, List<Chunk> chunks) {
                 .forEach(chunks::addAll);
         chunks.sort(Comparator.comparingLong(Chunk::firstRowId));
         return new TableChunks(table, chunks);
+    }
+
+    static boolean packsDescriptors(TableStorage storage) {
+        return storage.getClusterFormat().allowsFeature(FormatFeature.PACKED_DESCRIPTORS);
     }
 
     /** Encoding and uploading all tail chunks at once would take the cores and the disks from the commits. */
@@ -166,10 +173,17 @@ record TableChunks(TableState table, List<Chunk> chunks) {
             TableState table,
             List<TableSegment> segments,
             Map<ByteString, ObjectReference> objectsByHash) {
-        CheckpointChunk.Builder chunk = CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.CHECKPOINT_CHUNK);
-        segments.forEach(segment -> chunk.addSegments(SegmentEncoding.encodeSegment(
-                table.getDefinition(), RecentDeleteChunks.omitPositions(table.getTree(), segment))));
-        ByteString content = chunk.build().toByteString();
+        List<TableSegment> stored =
+                Lists.transform(segments, segment -> RecentDeleteChunks.omitPositions(table.getTree(), segment));
+        CheckpointChunk chunk = segments.getFirst().getRows() instanceof StoredFile && packsDescriptors(scope.storage())
+                ? PackedFiles.encodeChunk(stored)
+                : CheckpointChunk.newBuilder()
+                        .setFormatVersion(FormatVersions.CHECKPOINT_CHUNK)
+                        .addAllSegments(stored.stream()
+                                .map(segment -> SegmentEncoding.encodeSegment(table.getDefinition(), segment))
+                                .toList())
+                        .build();
+        ByteString content = chunk.toByteString();
         ByteString hash = segments.getFirst().getRows() instanceof MemoryChunk
                 ? ByteString.EMPTY
                 : ByteString.copyFrom(Hashing.sha256()

@@ -1,6 +1,8 @@
 package io.wharf.table.deletes;
 
+import com.google.protobuf.ByteString;
 import io.wharf.table.encoding.ByteReader;
+import io.wharf.table.encoding.ByteWriter;
 import io.wharf.table.encoding.FormatVersions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -9,6 +11,31 @@ import java.util.Arrays;
 
 /** The decoded directory of a stored set. Immutable. */
 final class PageDirectory {
+    private static final int FIELD_COUNT = 3;
+
+    /** Encodes a directory. The pages of a set are similar, so most differences take one byte of every node's heap. */
+    static final class Writer {
+        private final ByteWriter output = new ByteWriter(Long.SIZE);
+        private long[] previousFields = new long[FIELD_COUNT];
+
+        Writer() {
+            output.writeByte(FormatVersions.STORED_SET);
+        }
+
+        /** {@code valueDistance} is the page's first value minus that of the previous page. */
+        void addPage(long valueDistance, int valueCount, int sizeBytes) {
+            long[] fields = {valueDistance, valueCount, sizeBytes};
+            for (int index = 0; index < FIELD_COUNT; index++) {
+                output.writeSignedVarint(fields[index] - previousFields[index]);
+            }
+            previousFields = fields;
+        }
+
+        ByteString finishBytes() {
+            return output.finishBytes();
+        }
+    }
+
     private final long[] firstValues;
 
     // These two have an element for the end of the last page.
@@ -17,16 +44,20 @@ final class PageDirectory {
 
     PageDirectory(byte[] bytes, long firstValue) {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        FormatVersions.checkVersion("stored set", buffer.get(), FormatVersions.STORED_SET);
+        int version = buffer.get();
+        FormatVersions.checkVersion("stored set", version, FormatVersions.STORED_SET);
         ByteReader reader = new ByteReader(buffer);
         LongArrayList valueList = new LongArrayList();
         IntArrayList rankList = IntArrayList.of(0);
         IntArrayList offsetList = IntArrayList.of(0);
+        long[] fields = new long[FIELD_COUNT];
         for (long value = firstValue; buffer.hasRemaining(); ) {
-            value += reader.readVarint();
+            Arrays.setAll(
+                    fields, index -> version == 1 ? reader.readVarint() : fields[index] + reader.readSignedVarint());
+            value += fields[0];
             valueList.add(value);
-            rankList.add(rankList.topInt() + (int) reader.readVarint());
-            offsetList.add(offsetList.topInt() + (int) reader.readVarint());
+            rankList.add(rankList.topInt() + (int) fields[1]);
+            offsetList.add(offsetList.topInt() + (int) fields[2]);
         }
         firstValues = valueList.toLongArray();
         firstRanks = rankList.toIntArray();

@@ -1,7 +1,6 @@
 package io.wharf.table.deletes;
 
 import io.wharf.table.encoding.ByteWriter;
-import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.page.PageChecksums;
 import io.wharf.table.proto.ObjectReference;
@@ -44,17 +43,15 @@ public final class StoredSetWriter {
                 .setFirstValue(values.getFirstId())
                 .setSpan(values.getEndId() - values.getFirstId())
                 .setSize(values.size());
-        ByteWriter directory = new ByteWriter(Long.SIZE);
-        directory.writeByte(FormatVersions.STORED_SET);
+        PageDirectory.Writer directory = new PageDirectory.Writer();
         long previousValue = values.getFirstId();
         for (int startSlot = 0, endSlot; startSlot < values.getSlotCount(); startSlot = endSlot) {
             int offset = content.getSize();
             endSlot = writePage(values, startSlot);
             long firstValue = values.getId(values.getSlotRank(startSlot));
             int endRank = endSlot == values.getSlotCount() ? values.size() : values.getSlotRank(endSlot);
-            directory.writeVarint(firstValue - previousValue);
-            directory.writeVarint(endRank - values.getSlotRank(startSlot));
-            directory.writeVarint(content.getSize() - offset);
+            directory.addPage(
+                    firstValue - previousValue, endRank - values.getSlotRank(startSlot), content.getSize() - offset);
             previousValue = firstValue;
         }
         pendingSets.add(new PendingSet(record.setDirectory(directory.finishBytes()), receiver));

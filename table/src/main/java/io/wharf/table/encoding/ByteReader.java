@@ -50,7 +50,12 @@ public final class ByteReader {
         return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 
-    int readCount() {
+    /** Reads what {@link ByteWriter#writeSizedBytes} wrote. */
+    public byte[] readSizedBytes() {
+        return readBytes(readCount());
+    }
+
+    public int readCount() {
         return Math.toIntExact(readVarint());
     }
 

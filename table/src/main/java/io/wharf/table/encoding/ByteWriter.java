@@ -44,6 +44,12 @@ public final class ByteWriter {
         writeVarint((value << 1) ^ (value >> 63));
     }
 
+    /** Writes the size of {@code bytes}, and then them. */
+    public void writeSizedBytes(ByteString bytes) {
+        writeVarint(bytes.size());
+        bytes.copyTo(reserveBytes(bytes.size()));
+    }
+
     /** Returns the written bytes without a copy. The writer must not be used afterwards. */
     public ByteString finishBytes() {
         return UnsafeByteOperations.unsafeWrap(buffer.array(), 0, buffer.position());

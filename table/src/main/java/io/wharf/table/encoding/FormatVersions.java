@@ -11,13 +11,14 @@ public final class FormatVersions {
     public static final int INDEX_PART = 1;
     public static final int ROW_BATCH = 3;
     public static final int ROW_ID_SET = 1;
-    public static final int STORED_SET = 1;
+    public static final int STORED_SET = 2;
     public static final int KEY_INDEX = 1;
     public static final int OBJECT_TRAILER = 1;
 
     // Only a commit or checkpoint that needs cluster format version 7 has the latest version.
     public static final int LATEST_TRANSACTION_CHANGES = 6;
     public static final int LATEST_CHECKPOINT = 5;
+    public static final int LATEST_CHECKPOINT_CHUNK = 3;
 
     private FormatVersions() {}
 

@@ -67,15 +67,17 @@ public final class KeySearchSources {
     }
 
     private static Optional<KeyIndex> loadMatchingKeys(TableSegment segment, List<UncheckedKeys> unchecked) {
-        if (!(segment.getRows() instanceof StoredFile file) || file.findMappedKeyIndex() != null) {
+        if (!(segment.getRows() instanceof StoredFile file)
+                || file.getKeyIndexes().findMappedKeyIndex() != null) {
             return Optional.of(segment.getRows().loadKeyIndex());
         }
-        return file.loadKeyIndex(
-                new CombinedKeys(unchecked.stream()
-                        .filter(keys -> keys.range.overlaps(file.getKeyRange()))
-                        .map(keys -> keys.source.index().selectKeys(file.getKeyRange()))
-                        .toList()),
-                segment.getMask()::isDeleted);
+        return file.getKeyIndexes()
+                .loadKeyIndex(
+                        new CombinedKeys(unchecked.stream()
+                                .filter(keys -> keys.range.overlaps(file.getKeyRange()))
+                                .map(keys -> keys.source.index().selectKeys(file.getKeyRange()))
+                                .toList()),
+                        segment.getMask()::isDeleted);
     }
 
     private static Source createSource(TableSegment segment, KeyIndex index) {

@@ -44,7 +44,7 @@ public final class KeySlotSearch {
     public KeySlotSearch(StoredFile file, ProbeKeys keys, SlotBatch batch) {
         this.file = file;
         this.batch = batch;
-        keySlots = file.getDescriptor().getKeySlots();
+        keySlots = file.getHead().getKeySlots();
         isHashed = KeyBatch.hasHashedCodes(file.getKeyColumns());
         LongArrayList allCodes = new LongArrayList();
         keys.visitCodes(null, allCodes::add);
@@ -60,8 +60,7 @@ public final class KeySlotSearch {
         for (int index = 0; index < order.length; index++) {
             codes[index] = allCodes.getLong(order[index]);
             if (index == 0 || slotIndexes[index] != slotIndexes[index - 1]) {
-                contents.add(
-                        batch.addSlot(file.getDescriptor().getObject(), keySlots.getSlots(), (int) slotIndexes[index]));
+                contents.add(batch.addSlot(file.getHead().getObject(), keySlots.getSlots(), (int) slotIndexes[index]));
             }
         }
     }

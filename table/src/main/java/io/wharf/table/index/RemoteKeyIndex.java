@@ -45,7 +45,7 @@ public final class RemoteKeyIndex {
     public RemoteKeyIndex(StoredFile file) {
         this.file = file;
         storage = file.getStorage();
-        object = file.getDescriptor().getKeyIndex().getObject();
+        object = file.getHead().getKeyIndex().getObject();
     }
 
     /** Returns whether the cached Bloom filter excludes all of {@code keys}. It does not block. */
@@ -54,7 +54,7 @@ public final class RemoteKeyIndex {
         return filter != null && collectCodes(keys, filter, 1).isEmpty();
     }
 
-    /** See {@link StoredFile#loadKeyIndex(ProbeKeys, IntPredicate)}. */
+    /** See {@link FileKeyIndexes#loadKeyIndex(ProbeKeys, IntPredicate)}. */
     public Optional<KeyIndex> loadEntries(ProbeKeys keys, IntPredicate isDeleted) {
         KeyIndex filter = findMappedFilter();
         if (filter == null && missCount.get() + keys.countKeys() > MAX_UNFILTERED_PROBE_COUNT) {

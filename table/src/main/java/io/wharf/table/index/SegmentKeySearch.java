@@ -72,12 +72,12 @@ public final class SegmentKeySearch {
         }
         boolean isFiltered = lookup.restrictKeys(segment.getFilterMembership());
         if (!isFiltered || lookup.hasPendingKey(firstRank, endRank)) {
-            if (rows instanceof StoredFile file && file.findMappedKeyIndex() == null) {
+            if (rows instanceof StoredFile file && file.getKeyIndexes().findMappedKeyIndex() == null) {
                 if (file.hasKeySlots()) {
-                    file.markSearched();
+                    file.getKeyIndexes().markSearched();
                     (file.hasConsecutiveKeys() ? consecutiveFiles : slottedFiles)
                             .add(new DeferredFile(segment, file, firstRank, endRank));
-                } else if (!file.excludesKeys(lookup.selectKeys(firstRank, endRank))) {
+                } else if (!file.getKeyIndexes().excludesKeys(lookup.selectKeys(firstRank, endRank))) {
                     deferredFiles.add(new DeferredFile(segment, file, firstRank, endRank));
                 }
             } else {
@@ -156,7 +156,7 @@ public final class SegmentKeySearch {
                     round.add(deferred);
                     searches.add(new KeySlotSearch(deferred.file, keys, batch));
                     if (recordsReads) {
-                        deferred.file.recordKeySlotRead(keyCount);
+                        deferred.file.getKeyIndexes().recordKeySlotRead(keyCount);
                     }
                 }
             }
@@ -209,8 +209,8 @@ public final class SegmentKeySearch {
     private Supplier<Optional<KeyIndex>> startRead(DeferredFile deferred, boolean hasConcurrentReads) {
         ProbeKeys keys = lookup.selectKeys(deferred.firstRank, deferred.endRank);
         IntPredicate isDeleted = deferred.segment.getMask()::isDeleted;
-        Supplier<Optional<KeyIndex>> started = deferred.file.tryStartKeyIndexLoad(keys, isDeleted);
-        Supplier<Optional<KeyIndex>> load = () -> deferred.file.loadKeyIndex(keys, isDeleted);
+        Supplier<Optional<KeyIndex>> started = deferred.file.getKeyIndexes().tryStartKeyIndexLoad(keys, isDeleted);
+        Supplier<Optional<KeyIndex>> load = () -> deferred.file.getKeyIndexes().loadKeyIndex(keys, isDeleted);
         if (started != null || !hasConcurrentReads) {
             return started != null ? started : load;
         }

@@ -6,7 +6,6 @@ import io.wharf.table.encoding.RowIds;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableCounters;
 import io.wharf.table.proto.TableWrite;
-import io.wharf.table.state.ChangeApplier;
 import io.wharf.table.state.RowIdCounters;
 import io.wharf.table.state.SegmentSetEncoding;
 import io.wharf.table.state.SegmentTree;
@@ -71,9 +70,7 @@ public record SharedIndexes(TableCounters sourceCounters, Map<String, RowIds> ro
             tree = tree.putSegment(new TableSegment(
                     new StoredFile(
                             storage,
-                            ChangeApplier.detachDescriptor(file).toBuilder()
-                                    .clearIndexes()
-                                    .build(),
+                            file.getFile().toBuilder().clearIndexes().build(),
                             sourceIds.get(index).shiftByWords(wordOffset),
                             emptyTable.getKeyColumns()),
                     SegmentSetEncoding.decodeMask(storage, file, emptyTable.getChangeCount())));

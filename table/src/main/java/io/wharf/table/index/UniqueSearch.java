@@ -57,7 +57,7 @@ public record UniqueSearch(
 
     private static Optional<IndexRecord> findOwnRuns(TableSegment segment, IndexLayout layout) {
         return segment.getRows() instanceof StoredFile file
-                ? file.getDescriptor().getIndexesList().stream()
+                ? file.getHead().getIndexesList().stream()
                         .filter(content -> content.getLayoutId() == layout.getId()
                                 && content.getEvaluatorVersion() >= layout.getEvaluatorVersion())
                         .findFirst()

@@ -1,18 +1,20 @@
 package io.wharf.table.key;
 
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link SharedKeyFilter} that has the keys of one segment, if any. Thread-safe. */
 public final class FilterMembership {
     record Member(SharedKeyFilter filter, int memberIndex) {}
 
-    private final AtomicLong missCount = new AtomicLong();
+    /** Guarded by this. */
+    private long missCount;
+
     private volatile @Nullable Member member;
 
     /** Counts searches for absent keys. Returns true once, when they have cost about as much as adding {@code keyCount} keys to a filter. */
-    public boolean addMisses(int count, int keyCount) {
-        long previousCount = missCount.getAndAdd(count);
+    public synchronized boolean addMisses(int count, int keyCount) {
+        long previousCount = missCount;
+        missCount += count;
         return previousCount <= keyCount / 2 && previousCount + count > keyCount / 2;
     }
 
@@ -30,7 +32,7 @@ public final class FilterMembership {
         member = newMember;
     }
 
-    void resetMisses() {
-        missCount.set(0);
+    synchronized void resetMisses() {
+        missCount = 0;
     }
 }

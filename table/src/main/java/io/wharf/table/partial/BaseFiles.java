@@ -5,12 +5,10 @@ import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.VectorBuilder;
-import io.wharf.table.ColumnStatistics;
 import io.wharf.table.TableStorage;
 import io.wharf.table.proto.BaseFilesRecord;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.ObjectReference;
-import io.wharf.table.state.FileStatisticsEncoding;
 import io.wharf.table.state.StoredFile;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,12 +56,10 @@ public final class BaseFiles {
             BaseFilesRecord.Builder record = BaseFilesRecord.newBuilder();
             Map<ByteString, Integer> typeIndexes = new LinkedHashMap<>();
             for (Entry entry : entriesByKey.values()) {
-                ByteString types = FileStatisticsEncoding.selectColumnTypes(
-                        entry.file.getDescriptor().getStatistics());
+                ByteString types = entry.file.getEncodedColumnTypes();
                 typeIndexes.putIfAbsent(types, typeIndexes.size());
                 record.addFilesBuilder()
-                        .setFile(entry.file.getDescriptor().toBuilder()
-                                .clearStatistics()
+                        .setFile(entry.file.getHead().toBuilder()
                                 .clearKeyIndex()
                                 .clearKeySlots()
                                 .clearIndexes())
@@ -80,16 +76,13 @@ public final class BaseFiles {
     private final long[] firstRowNumbers;
 
     public BaseFiles(TableStorage storage, BaseFilesRecord record) {
-        List<Map<Integer, ColumnStatistics>> columnTypes = record.getColumnTypesList().stream()
-                .map(FileStatisticsEncoding::decodeStatistics)
-                .toList();
         firstRowNumbers = new long[record.getFilesCount() + 1];
         for (BaseFilesRecord.File base : record.getFilesList()) {
             DataFileDescriptor descriptor = base.getFile().toBuilder()
                     .setStatistics(record.getColumnTypes(base.getColumnTypesIndex()))
                     .build();
             firstRowNumbers[files.size() + 1] = firstRowNumbers[files.size()] + descriptor.getRowCount();
-            files.add(StoredFile.createBase(storage, descriptor, columnTypes.get(base.getColumnTypesIndex())));
+            files.add(StoredFile.createBase(storage, descriptor));
         }
     }
 

@@ -49,14 +49,14 @@ public final class BaseUsage {
 
     private static void visitBases(SegmentData segment, ObjIntConsumer<DataFileDescriptor> visitor) {
         if (segment instanceof StoredFile file) {
-            file.getDescriptor()
+            file.getHead()
                     .getBases()
                     .getFilesList()
                     .forEach(base -> visitor.accept(base.getFile(), base.getReferenceCount()));
             return;
         }
         PartialRowList rows = Objects.requireNonNull(((MemoryChunk) segment).findPartialRows());
-        rows.listBaseFiles().forEach(base -> visitor.accept(base.getDescriptor(), rows.estimateReferenceCount(base)));
+        rows.listBaseFiles().forEach(base -> visitor.accept(base.getHead(), rows.estimateReferenceCount(base)));
     }
 
     public List<Segment> getPartialSegments() {

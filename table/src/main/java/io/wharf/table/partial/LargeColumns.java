@@ -40,9 +40,9 @@ public final class LargeColumns {
     private static void addIds(@Nullable TableSegment segment, Set<Integer> ids) {
         if (segment != null
                 && segment.getRows() instanceof StoredFile file
-                && file.getDescriptor().getLargeValueBytesCount() > 0) {
+                && file.getHead().getLargeValueBytesCount() > 0) {
             for (Map.Entry<Integer, Integer> column :
-                    file.getDescriptor().getLargeValueBytesMap().entrySet()) {
+                    file.getHead().getLargeValueBytesMap().entrySet()) {
                 if (column.getValue() >= MIN_MEAN_BYTES) {
                     ids.add(column.getKey());
                 }

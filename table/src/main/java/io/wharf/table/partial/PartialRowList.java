@@ -139,7 +139,7 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
 
     private static Map<Integer, Integer> listLargeValueBytes(SegmentData base) {
         if (base instanceof StoredFile file) {
-            return file.getDescriptor().getLargeValueBytesMap();
+            return file.getHead().getLargeValueBytesMap();
         }
         PartialRowList baseRows = ((MemoryChunk) base).findPartialRows();
         return baseRows == null ? Map.of() : baseRows.largeValueBytesById;
@@ -244,8 +244,8 @@ public final class PartialRowList extends AbstractList<PartialRow> implements Ra
     /** Adds the data files that a read of these rows may need. */
     public void addObjects(List<ObjectReference> objects) {
         for (StoredFile base : listBaseFiles()) {
-            objects.add(base.getDescriptor().getObject());
-            BaseFiles.addObjects(base.getDescriptor(), objects);
+            objects.add(base.getHead().getObject());
+            BaseFiles.addObjects(base.getHead(), objects);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.wharf.table.state;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.SchemaChange;
@@ -21,7 +20,6 @@ import io.wharf.table.partial.PartialRowEncoding;
 import io.wharf.table.partial.RowResolver;
 import io.wharf.table.projection.state.ProjectionEdits;
 import io.wharf.table.projection.state.ProjectionWrites;
-import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.Fold;
 import io.wharf.table.proto.IndexEdit;
 import io.wharf.table.proto.PositionEdit;
@@ -121,7 +119,7 @@ public final class ChangeApplier {
                 table = table.appendFile(
                         RowIdSpace.BULK,
                         storage,
-                        detachDescriptor(file),
+                        file.getFile(),
                         SegmentSetEncoding.decodeMask(storage, file, table.getChangeCount()));
             }
         }
@@ -146,15 +144,6 @@ public final class ChangeApplier {
                                 completedRows,
                                 table.getDefinition().columns(),
                                 (base, columns, positions) -> ((MemoryChunk) base).copyPositions(columns, positions)));
-    }
-
-    /** The byte fields of a parsed commit share the memory of its whole log entry, which a descriptor must not retain. */
-    public static DataFileDescriptor detachDescriptor(SegmentRecord segment) {
-        try {
-            return DataFileDescriptor.parseFrom(segment.getFile().toByteArray());
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException(exception);
-        }
     }
 
     private static TableState appendInlineRows(TableState table, TableWrite write) {
@@ -184,7 +173,7 @@ public final class ChangeApplier {
         int movedRowCount = 0;
         for (SegmentRecord output : rewrite.getOutputsList()) {
             RowIdSet rowIds = RowIdSet.decodeSet(output.getRowIds());
-            StoredFile file = new StoredFile(storage, detachDescriptor(output), rowIds, table.getKeyColumns());
+            StoredFile file = new StoredFile(storage, output.getFile(), rowIds, table.getKeyColumns());
             TableSegment segment = new TableSegment(file, PagedMask.EMPTY).deleteIds(rowIds.subtract(liveIds));
             movedRowCount += segment.getLiveRowCount();
             tree = tree.putSegment(segment);

@@ -267,7 +267,7 @@ public final class DatabaseState implements DatabaseSnapshot {
             for (TableSegment segment :
                     table.getTree().subtractTree(otherTable == null ? SegmentTree.EMPTY : otherTable.getTree())) {
                 if (segment.getRows() instanceof StoredFile file) {
-                    StoredFile.addObjects(file.getDescriptor(), objects);
+                    file.addObjects(objects);
                 }
                 segment.getRows().addBaseObjects(objects);
                 segment.addSetObjects(objects);

@@ -11,6 +11,7 @@ import io.wharf.table.SegmentData;
 import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.key.AppendableKeyIndex;
+import io.wharf.table.key.FilterMembership;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexEncoder;
@@ -62,6 +63,7 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
 
     private final ChunkKeyIndex keyIndex;
     private final KeyRange keyRange;
+    private final FilterMembership filterMembership = new FilterMembership();
     private final long firstRowId;
     private final int rowCount;
     private final RowIdSet rowIds;
@@ -409,6 +411,11 @@ public final class MemoryChunk implements MemoryRows, SegmentRows {
     @Override
     public RowIdSet getRowIds() {
         return rowIds;
+    }
+
+    @Override
+    public FilterMembership getFilterMembership() {
+        return filterMembership;
     }
 
     @Override

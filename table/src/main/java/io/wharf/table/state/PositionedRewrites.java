@@ -87,7 +87,7 @@ public final class PositionedRewrites {
             SparseBitmap deleted = SparseBitmap.createFromSet(RowIdSet.decodeSet(output.getDeletedPositions()))
                     .union(TableSegment.findPositions(RowIdSet.createRange(firstRank, rowIds.size()), ranks));
             TableSegment segment = new TableSegment(
-                    new StoredFile(storage, ChangeApplier.detachDescriptor(output), rowIds, table.getKeyColumns()),
+                    new StoredFile(storage, output.getFile(), rowIds, table.getKeyColumns()),
                     PagedMask.EMPTY.withRecent(deleted));
             firstRank += rowIds.size();
             liveRowCount -= segment.getLiveRowCount();

@@ -18,11 +18,16 @@ import java.util.Set;
 public final class SegmentEncoding {
     private SegmentEncoding() {}
 
-    public static SegmentRecord encodeSegment(TableDefinition table, TableSegment segment) {
+    /** Returns a record without the content of {@code segment}. */
+    public static SegmentRecord.Builder encodeSets(TableSegment segment) {
         SegmentRecord.Builder stored = SegmentRecord.newBuilder();
         SegmentSetEncoding.encodeIds(segment.getRows().getRowIds(), stored);
         SegmentSetEncoding.encodeMask(segment.getMask(), stored);
+        return stored;
+    }
 
+    public static SegmentRecord encodeSegment(TableDefinition table, TableSegment segment) {
+        SegmentRecord.Builder stored = encodeSets(segment);
         switch (segment.getRows()) {
             case StoredFile file -> stored.setFile(file.getDescriptor());
             case MemoryChunk rows -> {

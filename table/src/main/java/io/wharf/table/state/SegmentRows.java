@@ -4,6 +4,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.SegmentData;
 import io.wharf.table.encoding.RowIds;
+import io.wharf.table.key.FilterMembership;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
@@ -25,6 +26,8 @@ public sealed interface SegmentRows permits StoredFile, MemoryChunk {
 
     /** Returns the sorted index of the keys, which may need a download or a sort. */
     KeyIndex loadKeyIndex();
+
+    FilterMembership getFilterMembership();
 
     /** Reads {@code columns} at all positions, in order. */
     RowStream readColumns(List<ColumnDefinition> columns);

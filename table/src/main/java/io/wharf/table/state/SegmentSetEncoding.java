@@ -75,7 +75,7 @@ public final class SegmentSetEncoding {
 
     static boolean isFileCached(SegmentTree tree, FileExtent extent) {
         TableSegment file = findFile(tree, extent);
-        return file != null && ((StoredFile) file.getRows()).isCached();
+        return file != null && ((StoredFile) file.getRows()).getKeyIndexes().isCached();
     }
 
     /** Returns the file of {@code tree} in which each position holds the same row as in the file with {@code extent}. */

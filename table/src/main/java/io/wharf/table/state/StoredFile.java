@@ -1,109 +1,110 @@
 package io.wharf.table.state;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeWidening;
 import io.wharf.data.VectorKind;
-import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
-import io.wharf.table.ColumnLists;
 import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.SegmentData;
 import io.wharf.table.TableStorage;
-import io.wharf.table.cache.CachedObject;
-import io.wharf.table.cache.MappedIndexes;
 import io.wharf.table.cache.ObjectTrailer;
+import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.encoding.RowIds;
+import io.wharf.table.index.FileKeyIndexes;
 import io.wharf.table.index.KeySlotSearch;
 import io.wharf.table.index.PrimaryKeyRuns;
-import io.wharf.table.index.RemoteKeyIndex;
 import io.wharf.table.index.TableIndexes;
-import io.wharf.table.key.KeyBatch;
+import io.wharf.table.key.FilterMembership;
 import io.wharf.table.key.KeyIndex;
-import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.KeyLookup;
 import io.wharf.table.key.KeyRange;
-import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.parquet.ParquetWriter;
 import io.wharf.table.partial.BaseFiles;
 import io.wharf.table.partial.PartialFile;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.DataFileDescriptorOrBuilder;
+import io.wharf.table.proto.FileStatistics;
 import io.wharf.table.proto.KeyIndexDescriptor;
 import io.wharf.table.proto.KeySlots;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.slot.SlotArrays;
-import java.lang.ref.SoftReference;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A data file with its row ids, as part of a table that has the given key columns. */
 public final class StoredFile implements DataFile, SegmentRows {
     public static final int MIN_LARGE_VALUE_BYTES = 128;
 
+    /** This object and its key range. */
+    private static final int OVERHEAD_BYTES = 120;
+
+    /** The decoded descriptor of one base, which a reader adds. */
+    private static final int BYTES_PER_BASE = 700;
+
     private final TableStorage storage;
-    private final DataFileDescriptor descriptor;
+    private final PackedDescriptor descriptor;
     private final RowIds rowIds;
     private final List<ColumnDefinition> keyColumns;
-
     private final KeyRange keyRange;
     private final boolean hasKeySlots;
+    private final boolean hasStoredKeyIndex;
 
-    /** Several times the size of the descriptor, and not counted, so the collector may drop them. */
-    private volatile @Nullable SoftReference<Map<Integer, ColumnStatistics>> statistics;
-
-    private volatile @Nullable CachedObject keyIndexEntry;
-    private volatile @Nullable RemoteKeyIndex remoteKeyIndex;
+    private volatile @Nullable FileKeyIndexes keyIndexes;
     private volatile @Nullable BaseFiles bases;
-    private volatile boolean wasSearched;
 
+    /** The file shares no memory with {@code descriptor}, whose byte fields may be slices of a whole log entry. */
     public StoredFile(
             TableStorage storage, DataFileDescriptor descriptor, RowIds rowIds, List<ColumnDefinition> keyColumns) {
+        this(storage, PackedDescriptor.packDescriptor(descriptor), rowIds, keyColumns);
+    }
+
+    public StoredFile(
+            TableStorage storage, PackedDescriptor descriptor, RowIds rowIds, List<ColumnDefinition> keyColumns) {
         this.storage = storage;
         this.descriptor = descriptor;
         this.rowIds = rowIds;
         this.keyColumns = keyColumns;
-        keyRange = getKeyRange(descriptor, keyColumns);
-        hasKeySlots = hasKeySlots(descriptor, keyColumns);
+        DataFileDescriptor head = descriptor.readHead();
+        hasKeySlots = head.hasKeySlots()
+                && isCurrentKey(head.getKeySlots().getColumnIdsList(), keyColumns, this::findStoredType);
+        hasStoredKeyIndex = head.hasKeyIndex()
+                && isCurrentKey(head.getKeyIndex().getColumnIdsList(), keyColumns, this::findStoredType);
+        keyRange = getKeyRange(head, keyColumns, this::findStoredType);
     }
 
-    /** Returns a file that only serves as a base of partial rows. {@code statistics} is the decoded form of those of {@code descriptor}. */
-    public static StoredFile createBase(
-            TableStorage storage, DataFileDescriptor descriptor, Map<Integer, ColumnStatistics> statistics) {
-        StoredFile file =
-                new StoredFile(storage, descriptor, RowIdSet.createRange(0, descriptor.getRowCount()), List.of());
-        file.statistics = new SoftReference<>(statistics);
-        return file;
+    /** Returns a file that only serves as a base of partial rows. */
+    public static StoredFile createBase(TableStorage storage, DataFileDescriptor descriptor) {
+        return new StoredFile(storage, descriptor, RowIdSet.createRange(0, descriptor.getRowCount()), List.of());
     }
 
     static KeyRange getKeyRange(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
-        if (hasKeySlots(descriptor, keyColumns)) {
-            KeySlots slots = descriptor.getKeySlots();
+        return getKeyRange(
+                descriptor,
+                keyColumns,
+                columnId -> decodeStoredTypes(descriptor).get(columnId));
+    }
+
+    private static KeyRange getKeyRange(
+            DataFileDescriptor head, List<ColumnDefinition> keyColumns, IntFunction<@Nullable SqlType> storedTypes) {
+        KeySlots slots = head.getKeySlots();
+        KeyIndexDescriptor index = head.getKeyIndex();
+        if (head.hasKeySlots() && isCurrentKey(slots.getColumnIdsList(), keyColumns, storedTypes)) {
             return new KeyRange(slots.getLowerHigh(), slots.getLowerLow(), slots.getUpperHigh(), slots.getUpperLow());
-        } else if (!hasStoredKeyIndex(descriptor, keyColumns)) {
-            return keyColumns.isEmpty() ? KeyRange.EMPTY : KeyRange.FULL;
+        } else if (head.hasKeyIndex() && isCurrentKey(index.getColumnIdsList(), keyColumns, storedTypes)) {
+            return new KeyRange(index.getLowerHigh(), index.getLowerLow(), index.getUpperHigh(), index.getUpperLow());
         }
-        KeyIndexDescriptor index = descriptor.getKeyIndex();
-        return new KeyRange(index.getLowerHigh(), index.getLowerLow(), index.getUpperHigh(), index.getUpperLow());
-    }
-
-    private static boolean hasStoredKeyIndex(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
-        return descriptor.hasKeyIndex()
-                && isCurrentKey(descriptor, descriptor.getKeyIndex().getColumnIdsList(), keyColumns);
-    }
-
-    private static boolean hasKeySlots(DataFileDescriptor descriptor, List<ColumnDefinition> keyColumns) {
-        return descriptor.hasKeySlots()
-                && isCurrentKey(descriptor, descriptor.getKeySlots().getColumnIdsList(), keyColumns);
+        return keyColumns.isEmpty() ? KeyRange.EMPTY : KeyRange.FULL;
     }
 
     /**
@@ -111,28 +112,45 @@ public final class StoredFile implements DataFile, SegmentRows {
      * builds the index itself.
      */
     private static boolean isCurrentKey(
-            DataFileDescriptor descriptor, List<Integer> indexedIds, List<ColumnDefinition> keyColumns) {
-        return indexedIds.equals(ColumnLists.listColumnIds(keyColumns))
-                && keyColumns.stream().noneMatch(column -> isWidenedFromLong(descriptor, column));
-    }
-
-    private static boolean isWidenedFromLong(DataFileDescriptor descriptor, ColumnDefinition column) {
-        return column.type().getVectorKind() == VectorKind.OBJECT
-                && FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == column.id())
-                        .values()
-                        .stream()
-                        .anyMatch(statistics -> statistics.storedType().getVectorKind() == VectorKind.LONG);
+            List<Integer> indexedIds, List<ColumnDefinition> keyColumns, IntFunction<@Nullable SqlType> storedTypes) {
+        if (indexedIds.size() != keyColumns.size()) {
+            return false;
+        }
+        for (int index = 0; index < keyColumns.size(); index++) {
+            ColumnDefinition column = keyColumns.get(index);
+            SqlType storedType =
+                    column.type().getVectorKind() == VectorKind.OBJECT ? storedTypes.apply(column.id()) : null;
+            if (indexedIds.get(index) != column.id()
+                    || (storedType != null && storedType.getVectorKind() == VectorKind.LONG)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns false if the file was written after a change of a column's type that {@code table} lacks. */
     static boolean isReadableAs(DataFileDescriptor descriptor, TableDefinition table) {
-        Map<Integer, ColumnStatistics> statisticsById =
-                FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
+        Map<Integer, SqlType> typesById = decodeStoredTypes(descriptor);
         return table.columns().stream().allMatch(column -> {
-            ColumnStatistics statistics =
-                    statisticsById.getOrDefault(column.id(), statisticsById.get(PartialFile.getSparseId(column.id())));
-            return statistics == null || TypeWidening.isWidening(statistics.storedType(), column.type());
+            SqlType type = typesById.getOrDefault(column.id(), typesById.get(PartialFile.getSparseId(column.id())));
+            return type == null || TypeWidening.isWidening(type, column.type());
         });
+    }
+
+    private static Map<Integer, SqlType> decodeStoredTypes(DataFileDescriptor descriptor) {
+        return FileStatisticsEncoding.parseColumns(descriptor.getStatistics()).stream()
+                .collect(Collectors.toMap(
+                        FileStatistics.Column::getColumnId, column -> DefinitionEncoding.decodeType(column.getType())));
+    }
+
+    private @Nullable SqlType findStoredType(int columnId) {
+        int columnIndex = descriptor.getShape().findColumnIndex(columnId);
+        return columnIndex < 0 ? null : descriptor.getShape().types.get(columnIndex);
+    }
+
+    /** Like the other overload. */
+    public void addObjects(List<ObjectReference> objects) {
+        addObjects(descriptor.readHead(), objects);
     }
 
     /** Adds the objects that were uploaded with the file, and so not its bases. */
@@ -149,67 +167,50 @@ public final class StoredFile implements DataFile, SegmentRows {
     /** Returns the same file with another representation of its ids. */
     StoredFile withRowIds(RowIds equalIds) {
         StoredFile file = new StoredFile(storage, descriptor, equalIds, keyColumns);
-        file.statistics = statistics;
+        FileKeyIndexes indexes = keyIndexes;
+        file.keyIndexes = indexes == null ? null : new FileKeyIndexes(file, indexes.getFilterMembership());
         return file;
     }
 
+    /** Unpacks the whole descriptor at each call. Only an encoder needs that; readers use {@link #getHead}. */
     public DataFileDescriptor getDescriptor() {
+        return descriptor.unpackDescriptor();
+    }
+
+    /** Returns the descriptor without its statistics. */
+    public DataFileDescriptor getHead() {
+        return descriptor.getHead();
+    }
+
+    public PackedDescriptor getPackedDescriptor() {
         return descriptor;
+    }
+
+    /** Returns a serialized {@link FileStatistics} that has only the ids and the types of the columns. */
+    public ByteString getEncodedColumnTypes() {
+        return descriptor.getShape().record.getColumnTypes();
+    }
+
+    public List<Integer> listColumnIds() {
+        return Lists.transform(descriptor.getShape().columns, FileStatistics.Column::getColumnId);
+    }
+
+    /** Returns the heap of this file without its row ids. */
+    long getHeapBytes() {
+        return OVERHEAD_BYTES
+                + descriptor.getHeapBytes()
+                + (isPartial() ? (long) BYTES_PER_BASE * getHead().getBases().getFilesCount() : 0);
     }
 
     public TableStorage getStorage() {
         return storage;
     }
 
-    /** Returns the key index if using it needs no download. */
-    public @Nullable KeyIndex findMappedKeyIndex() {
-        CachedObject entry = keyIndexEntry;
-        KeyIndex index = entry == null ? null : entry.findMappedIndex();
-        if (index != null) {
-            return index;
-        }
-        // Another instance of this file, such as the announced one, may have mapped the index.
-        entry = storage.getBlockCache().findObject(getKeyIndexCacheKey());
-        keyIndexEntry = entry;
-        return entry == null ? null : entry.findMappedIndex();
-    }
-
-    /** Notes a search that leaves nothing in the block cache. */
-    public void markSearched() {
-        wasSearched = true;
-    }
-
-    /** Returns whether this node has blocks of the file or of its key index, or has searched its key slots. */
-    public boolean isCached() {
-        return wasSearched
-                || storage.getBlockCache().findObject(getObjectKey()) != null
-                || storage.getBlockCache().findObject(getKeyIndexCacheKey()) != null;
-    }
-
-    /** Tables that share the file may give a column that it lacks different types and values. */
-    private String getKeyIndexCacheKey() {
-        if (hasKeySlots) {
-            return getObjectKey() + "#keys";
-        }
-        return hasStoredKeyIndex(descriptor, keyColumns)
-                ? descriptor.getKeyIndex().getObject().getKey()
-                : getObjectKey()
-                        + keyColumns.stream()
-                                .map(column -> column.id() + " " + column.type() + " " + column.missingValueText())
-                                .toList();
-    }
-
     /** Returns whether the keys are integers that fill half of their range, which then excludes absent keys well enough. */
     public boolean hasDenseKeys() {
-
         return keyRange.lowerLow() == 0
                 && keyRange.upperLow() == 0
                 && Long.compareUnsigned(keyRange.upperHigh() - keyRange.lowerHigh(), 2L * getRowCount()) < 0;
-    }
-
-    /** See {@link RemoteKeyIndex#tryStartLoad}. */
-    public @Nullable Supplier<Optional<KeyIndex>> tryStartKeyIndexLoad(ProbeKeys keys, IntPredicate isDeleted) {
-        return readsKeyIndexByRange() ? getRemoteKeyIndex().tryStartLoad(keys, isDeleted) : null;
     }
 
     /** Returns whether a key is found with {@link KeySlotSearch}. A whole key index is then computed from the key columns. */
@@ -217,29 +218,21 @@ public final class StoredFile implements DataFile, SegmentRows {
         return hasKeySlots;
     }
 
+    /** Returns whether the file has a key index of the current key, as an object of its own. */
+    public boolean hasStoredKeyIndex() {
+        return hasStoredKeyIndex;
+    }
+
     /** Returns whether each key is the least one plus its position. */
     public boolean hasConsecutiveKeys() {
-        return hasKeySlots && !descriptor.getKeySlots().hasSlots();
+        return hasKeySlots && !getHead().getKeySlots().hasSlots();
     }
 
     /** Returns about how much of the cache the result of {@link #loadKeyIndex()} takes. */
     public long estimateKeyIndexBytes() {
-        return descriptor.hasKeyIndex()
-                ? descriptor.getKeyIndex().getObject().getSizeBytes()
+        return getHead().hasKeyIndex()
+                ? getHead().getKeyIndex().getObject().getSizeBytes()
                 : (long) getRowCount() * (hasDenseKeys() ? 8 : PrimaryKeyRuns.estimateIndexBytesPerRow(keyColumns));
-    }
-
-    /** Counts a search of the key slots for {@code keyCount} keys. Once such searches recur, the whole index is mapped if it fits. */
-    public void recordKeySlotRead(long keyCount) {
-        storage.getMappedIndexes()
-                .recordRead(
-                        MappedIndexes.Kind.KEY_INDEX,
-                        ObjectReference.newBuilder()
-                                .setKey(getKeyIndexCacheKey())
-                                .setSizeBytes(estimateKeyIndexBytes())
-                                .build(),
-                        RemoteKeyIndex.estimateReadBytes(keyCount),
-                        this::loadKeyIndex);
     }
 
     public List<ColumnDefinition> getKeyColumns() {
@@ -262,40 +255,41 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public String getObjectKey() {
-        return descriptor.getObject().getKey();
+        return getHead().getObject().getKey();
     }
 
     @Override
     public int getLayoutVersion() {
-        return descriptor.getLayoutVersion();
+        return getHead().getLayoutVersion();
     }
 
     @Override
     public boolean isPaged() {
-        return descriptor.getPaged();
+        return getHead().getPaged();
     }
 
     @Override
     public boolean isFull() {
-        return descriptor.getFull();
+        return descriptor.getShape().record.getFull();
     }
 
     @Override
     public int estimateLargeValueBytes(int columnId) {
         // A large file without a trailer is older than the record of value sizes.
-        long rowBytes = ObjectTrailer.hasTrailer(descriptor.getObject()) ? 0 : getColumnBytes() / getRowCount();
-        return descriptor.getLargeValueBytesOrDefault(
-                columnId, rowBytes < 2 * MIN_LARGE_VALUE_BYTES ? 0 : (int) rowBytes);
+        long rowBytes = ObjectTrailer.hasTrailer(getHead().getObject()) ? 0 : getColumnBytes() / getRowCount();
+        return getHead()
+                .getLargeValueBytesOrDefault(columnId, rowBytes < 2 * MIN_LARGE_VALUE_BYTES ? 0 : (int) rowBytes);
     }
 
     @Override
     public long getSizeBytes() {
-        return descriptor.getObject().getSizeBytes();
+        return descriptor.readHead().getObject().getSizeBytes();
     }
 
     @Override
     public long getColumnBytes() {
-        return getSizeBytes() - countSlotBytes(descriptor);
+        DataFileDescriptor head = getHead();
+        return head.getObject().getSizeBytes() - countSlotBytes(head);
     }
 
     /** Returns the size of the slots, with which the file starts. */
@@ -306,12 +300,12 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public boolean hasRowSlots() {
-        return descriptor.hasRowSlots();
+        return getHead().hasRowSlots();
     }
 
     @Override
     public @Nullable ColumnStatistics findStatistics(int columnId) {
-        return completeStatistics(columnId, decodeStatistics().get(columnId));
+        return completeStatistics(columnId, descriptor.findStatistics(columnId));
     }
 
     private @Nullable ColumnStatistics completeStatistics(int columnId, @Nullable ColumnStatistics stored) {
@@ -320,17 +314,17 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public boolean isPartial() {
-        return descriptor.hasBases();
+        return descriptor.getShape().record.getHasBases();
     }
 
     @Override
     public boolean inheritsColumn(ColumnDefinition column) {
-        return isPartial() && !decodeStatistics().containsKey(column.id());
+        return isPartial() && findStoredType(column.id()) == null;
     }
 
     @Override
     public long estimateBasePageRows(Predicate<String> isCounted) {
-        return descriptor.getBases().getFilesList().stream()
+        return getHead().getBases().getFilesList().stream()
                 .filter(base -> isCounted.test(base.getFile().getObject().getKey()))
                 .mapToLong(base -> Math.min(
                         base.getFile().getRowCount(),
@@ -341,7 +335,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     public BaseFiles getBases() {
         BaseFiles decoded = bases;
         if (decoded == null) {
-            decoded = new BaseFiles(storage, descriptor.getBases());
+            decoded = new BaseFiles(storage, getHead().getBases());
             bases = decoded;
         }
         return decoded;
@@ -349,36 +343,19 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public void addBaseObjects(List<ObjectReference> objects) {
-        BaseFiles.addObjects(descriptor, objects);
+        if (isPartial()) {
+            BaseFiles.addObjects(getHead(), objects);
+        }
     }
 
     public int countColumns() {
-        return decodeStatistics().size();
-    }
-
-    private Map<Integer, ColumnStatistics> decodeStatistics() {
-        Map<Integer, ColumnStatistics> decoded = findDecodedStatistics();
-        if (decoded == null) {
-            decoded = FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics());
-            statistics = new SoftReference<>(decoded);
-        }
-        return decoded;
-    }
-
-    private @Nullable Map<Integer, ColumnStatistics> findDecodedStatistics() {
-        SoftReference<Map<Integer, ColumnStatistics>> reference = statistics;
-        return reference == null ? null : reference.get();
+        return descriptor.getShape().columns.size();
     }
 
     /** Like {@link #findStatistics}, but keeps nothing in the heap. */
     @Nullable
     ColumnStatistics readStatistics(int columnId) {
-        return findDecodedStatistics() != null
-                ? findStatistics(columnId)
-                : completeStatistics(
-                        columnId,
-                        FileStatisticsEncoding.decodeStatistics(descriptor.getStatistics(), id -> id == columnId)
-                                .get(columnId));
+        return completeStatistics(columnId, descriptor.readStatistics(columnId));
     }
 
     @Override
@@ -403,68 +380,24 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public KeyIndex loadKeyIndex() {
-        KeyIndex index = findMappedKeyIndex();
-        if (index != null) {
-            return index;
-        }
-        return hasStoredKeyIndex(descriptor, keyColumns)
-                ? storage.getMappedIndexes()
-                        .mapStoredIndex(descriptor.getKeyIndex().getObject())
-                : storage.getMappedIndexes().mapDerivedIndex(getKeyIndexCacheKey(), this::computeKeyIndex);
+        return getKeyIndexes().loadKeyIndex();
     }
 
-    /** Returns an index that has at least the live rows with one of {@code keys}. It may be absent if there are none. */
-    public Optional<KeyIndex> loadKeyIndex(ProbeKeys keys, IntPredicate isDeleted) {
-        if (hasKeySlots && KeySlotSearch.isCheaperThanWholeIndex(this, keys.countKeys())) {
-            return KeySlotSearch.loadEntries(this, keys, isDeleted);
+    /** Returns this node's access to the keys of the file. */
+    public FileKeyIndexes getKeyIndexes() {
+        FileKeyIndexes indexes = keyIndexes;
+        if (indexes == null) {
+            synchronized (this) {
+                indexes = keyIndexes == null ? new FileKeyIndexes(this, new FilterMembership()) : keyIndexes;
+                keyIndexes = indexes;
+            }
         }
-        return readsKeyIndexByRange() ? getRemoteKeyIndex().loadEntries(keys, isDeleted) : Optional.of(loadKeyIndex());
+        return indexes;
     }
 
-    /** Returns whether a cached Bloom filter shows that the file has none of {@code keys}. */
-    public boolean excludesKeys(ProbeKeys keys) {
-        RemoteKeyIndex index = remoteKeyIndex;
-        return index != null && index.excludesKeys(keys);
-    }
-
-    /** Loads the key index if it fits beside those in use, and otherwise its Bloom filter if that does. Returns whether either did. */
-    public boolean warmKeyIndex() {
-        if (hasConsecutiveKeys()) {
-            return true;
-        }
-        long sizeBytes = estimateKeyIndexBytes();
-        if (storage.getMappedIndexes()
-                .admitMapping(MappedIndexes.Kind.KEY_INDEX, getKeyIndexCacheKey(), sizeBytes, sizeBytes)) {
-            var _ = loadKeyIndex();
-            return true;
-        }
-        return readsKeyIndexByRange() && getRemoteKeyIndex().tryLoadFilter() != null;
-    }
-
-    private boolean readsKeyIndexByRange() {
-        return ObjectTrailer.hasTrailer(descriptor.getKeyIndex().getObject())
-                && hasStoredKeyIndex(descriptor, keyColumns)
-                && !storage.getBlockCache().isComplete(getKeyIndexCacheKey());
-    }
-
-    private RemoteKeyIndex getRemoteKeyIndex() {
-        RemoteKeyIndex index = remoteKeyIndex;
-        if (index == null) {
-            index = new RemoteKeyIndex(this);
-            remoteKeyIndex = index;
-        }
-        return index;
-    }
-
-    private ByteBuffer computeKeyIndex() {
-        if (hasConsecutiveKeys()) {
-            return ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(
-                    KeyBatch.wrapCodes(LongStream.rangeClosed(keyRange.lowerHigh(), keyRange.upperHigh())
-                            .toArray())));
-        }
-        RowBatch keys = RowBatch.concatenate(
-                ColumnLists.listColumnTypes(keyColumns), readColumns(keyColumns).readAllBatches());
-        return ByteBuffer.wrap(KeyIndexEncoder.encodeIndex(KeyBatch.encodeKeys(keys)));
+    @Override
+    public FilterMembership getFilterMembership() {
+        return getKeyIndexes().getFilterMembership();
     }
 
     @Override
@@ -479,6 +412,7 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public boolean hasSamePositions(SegmentRows other) {
-        return other instanceof StoredFile file && file.getObjectKey().equals(getObjectKey());
+        return other instanceof StoredFile file
+                && (file.descriptor == descriptor || file.getObjectKey().equals(getObjectKey()));
     }
 }

@@ -21,21 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows and the deletion mask of a {@link Segment}, with operations on row ids. Immutable; compared by identity. */
 public final class TableSegment {
-    /** The objects of a file's segment, tree node and descriptor, without the content of their strings. */
-    private static final long BYTES_PER_FILE = 700;
+    /** This object, its {@link Segment}, its tree node with a key range, and its mask without the positions. */
+    private static final long BYTES_PER_FILE = 330;
 
     private final SegmentRows rows;
     private final PagedMask mask;
     private final Segment segment;
     private final long firstRowId;
-    private final FilterMembership filterMembership;
 
     public TableSegment(SegmentRows rows, PagedMask mask) {
-        this(rows, mask, new FilterMembership());
-    }
-
-    private TableSegment(SegmentRows rows, PagedMask mask, FilterMembership filterMembership) {
-        this.filterMembership = filterMembership;
         this.rows = rows;
         this.mask = mask;
         this.segment = new Segment(rows.asSegmentData(), mask);
@@ -47,7 +41,7 @@ public final class TableSegment {
     }
 
     public FilterMembership getFilterMembership() {
-        return filterMembership;
+        return rows.getFilterMembership();
     }
 
     public PagedMask getMask() {
@@ -83,8 +77,8 @@ public final class TableSegment {
     /** Returns the heap of a file's descriptor, row ids and unshared mask pages, or 0 for unflushed rows. */
     public long getMetadataBytes() {
         return rows instanceof StoredFile file
-                ? BYTES_PER_FILE * (1 + file.getDescriptor().getBases().getFilesCount())
-                        + file.getDescriptor().getSerializedSize()
+                ? BYTES_PER_FILE
+                        + file.getHeapBytes()
                         + mask.getHeapBytes()
                         + rows.getRowIds().getHeapBytes()
                 : 0;
@@ -123,7 +117,7 @@ public final class TableSegment {
 
     /** Returns this file with {@code ids}, which equal its own. */
     TableSegment withStoredIds(StoredIds ids) {
-        return new TableSegment(((StoredFile) rows).withRowIds(ids), mask, filterMembership);
+        return new TableSegment(((StoredFile) rows).withRowIds(ids), mask);
     }
 
     public int getLiveRowCount() {
@@ -136,7 +130,7 @@ public final class TableSegment {
     }
 
     public TableSegment withMask(PagedMask newMask) {
-        return newMask == mask ? this : new TableSegment(rows, newMask, filterMembership);
+        return newMask == mask ? this : new TableSegment(rows, newMask);
     }
 
     public TableSegment withRows(SegmentRows newRows) {

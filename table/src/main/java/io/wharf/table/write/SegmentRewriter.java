@@ -52,7 +52,7 @@ public final class SegmentRewriter {
                 rewrite.addInputs(describeInput(input));
                 input.collectLiveIds(liveIdBuilder);
                 if (input.getRows() instanceof StoredFile file) {
-                    StoredFile.addObjects(file.getDescriptor(), finishedObjects);
+                    file.addObjects(finishedObjects);
                 }
             }
             if (!keepsPartialRows

@@ -18,7 +18,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.function.IntFunction;
@@ -122,8 +121,7 @@ class SpilledPartialRowsTest {
     private PartialRowList createRows(int rowCount, IntFunction<String> textGenerator) {
         StoredFile base = StoredFile.createBase(
                 database.storage,
-                DataFileDescriptor.newBuilder().setRowCount(rowCount).build(),
-                Map.of());
+                DataFileDescriptor.newBuilder().setRowCount(rowCount).build());
         BitSet ids = new BitSet();
         ids.set(0, COLUMNS.size());
         ColumnSet columns = new ColumnSet.Interner().internSet(ids);

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,8 +34,7 @@ class MemoryChunkLimitTest {
         try (TestDatabase database = new TestDatabase(directory)) {
             StoredFile base = StoredFile.createBase(
                     database.storage,
-                    DataFileDescriptor.newBuilder().setRowCount(1).build(),
-                    Map.of());
+                    DataFileDescriptor.newBuilder().setRowCount(1).build());
             TableState table = TableState.createEmpty(
                             new TableDefinition(TABLE_ID, "public", "t", columns, List.of(), columns.size()))
                     .appendPartialRows(RowIdSpace.PARTIAL, Collections.nCopies(10_000, createRow(base, 1)))
