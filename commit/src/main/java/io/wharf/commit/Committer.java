@@ -11,11 +11,11 @@ import io.wharf.common.Phase;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.key.KeyRange;
-import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.CommitEncoder;
 import io.wharf.table.write.InlineExpansion;
 import io.wharf.table.write.ReservedKeys;
 import io.wharf.table.write.Workspace;
@@ -53,7 +53,7 @@ final class Committer {
     private final OutcomeArchive archive;
     private final NodeServices node;
     private final FileAnnouncer announcer;
-    private final ProjectionDeltas projectionDeltas = new ProjectionDeltas();
+    private final CommitEncoder encoder = new CommitEncoder();
 
     /** The states passed to the rebaser, which may read their files and upload under their leases. */
     private final List<PinnedSnapshot> rebaseSnapshots = new ArrayList<>();
@@ -153,7 +153,7 @@ final class Committer {
     }
 
     private TransactionChanges encodeChanges(Workspace workspace) {
-        return Phase.ENCODE.measureStep(() -> workspace.toChanges(projectionDeltas));
+        return Phase.ENCODE.measureStep(() -> workspace.toChanges(encoder));
     }
 
     long commitMaintenance(TransactionChanges initialChanges) {

@@ -23,6 +23,7 @@ import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableDifference;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.CommitEncoder;
 import io.wharf.table.write.FoldWriter;
 import io.wharf.table.write.KeyChanges;
 import io.wharf.table.write.StatementChanges;
@@ -73,6 +74,9 @@ final class ModelSimulation {
             return findDifferingKeys(baseRows, rows);
         }
     }
+
+    /** Its previous result is for another step of the same transaction, or for any other transaction. */
+    private final CommitEncoder sharedEncoder = new CommitEncoder();
 
     private final TestDatabase database;
     private final KeyShape shape;
@@ -217,6 +221,7 @@ final class ModelSimulation {
             transactions.add(discardConflicts(transaction));
             return;
         }
+        assertThat(transaction.workspace.toChanges(sharedEncoder)).isEqualTo(transaction.workspace.toChanges());
         switch (random.nextInt(7)) {
             case 0, 1 -> transactions.add(runStatement(transaction));
             case 2 -> {

@@ -22,7 +22,6 @@ import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.ProjectionReader;
 import io.wharf.table.projection.run.RunMergePolicy;
 import io.wharf.table.projection.state.ProjectionAccess;
-import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionDelta;
@@ -30,6 +29,7 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.CommitEncoder;
 import io.wharf.table.write.RangeDeletes;
 import io.wharf.table.write.Workspace;
 import java.nio.file.Path;
@@ -192,10 +192,10 @@ public class ProjectionStateTest {
             Workspace workspace = new RangeDeletes(database.beginTransaction(), TABLE_ID, range)
                     .deleteRows()
                     .workspace();
-            ProjectionDeltas deltas = new ProjectionDeltas();
+            CommitEncoder encoder = new CommitEncoder();
             for (int attempt = 0; workspace.hasChanges(); attempt++) {
                 workspace = random.nextBoolean() ? workspace : insertLateRows(workspace, random, 3);
-                TransactionChanges changes = workspace.toChanges(deltas);
+                TransactionChanges changes = workspace.toChanges(encoder);
                 for (int step = attempt < 2 ? random.nextInt(3) : 0; step > 0; step--) {
                     commitLateWrite(random, range);
                     IntStream.range(0, random.nextInt(3)).forEach(_ -> runEdits(random, delayed));
@@ -308,17 +308,17 @@ public class ProjectionStateTest {
     @Test
     void keepsTheRunsOfABulkWriteAcrossOtherCommits() {
         completeBuild();
-        ProjectionDeltas deltas = new ProjectionDeltas();
+        CommitEncoder encoder = new CommitEncoder();
         Workspace bulk = insertRows(
                 deleteKeys(database.beginTransaction(), LongStream.range(0, 600)),
                 createRows(LongStream.range(5000, 5600)));
-        ProjectionDelta first = bulk.toChanges(deltas).getWrites(0).getProjectionDelta();
+        ProjectionDelta first = bulk.toChanges(encoder).getWrites(0).getProjectionDelta();
         database.commitWorkspace(deleteKeys(database.beginTransaction(), LongStream.range(600, 700)));
         database.commitRows(LongStream.range(9000, 9030));
         database.commitChanges(database.prepareFlush());
 
         Workspace extended = deleteKeys(bulk.rebase(database.head), LongStream.of(700, 5000, 9000));
-        TransactionChanges changes = extended.toChanges(deltas);
+        TransactionChanges changes = extended.toChanges(encoder);
 
         assertThat(first.getUploads(0).getRunsCount()).isBetween(1, 3);
         assertThat(changes.getWrites(0).getProjectionDelta().getUploadsList()).isEqualTo(first.getUploadsList());

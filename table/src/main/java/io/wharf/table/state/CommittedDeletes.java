@@ -8,6 +8,7 @@ import io.wharf.table.deletes.StoredPositions;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.FileDeletes;
 import io.wharf.table.proto.FileExtent;
+import io.wharf.table.proto.MaskLayerRecord;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TableWrite;
 import java.util.ArrayList;
@@ -128,17 +129,22 @@ final class CommittedDeletes {
 
     /** Loads the layers of the files that {@code isNeeded} accepts, if they are small. The write then stays valid beside concurrent deletes of other rows in the same files. */
     void prefetchLayers(Predicate<FileExtent> isNeeded) {
-        List<StoredPositions> sets = write.getFileDeletesList().stream()
-                .filter(deletes -> deletes.getLayersCount() > 0 && isNeeded.test(deletes.getFile()))
-                .flatMap(deletes -> deletes.getLayersList().stream())
-                .map(layer -> new StoredPositions(storage.getStoredSetCache(), layer.getPositions()))
-                .toList();
-        if (sets.stream().mapToLong(StoredPositions::estimateDecodedBytes).sum()
-                <= storage.getStoredSetCache().getPrefetchLimitBytes()) {
-            PageLoads loads = new PageLoads();
-            sets.forEach(set -> set.requestAllPages(loads));
-            loads.loadPages();
+        List<StoredPositions> sets = new ArrayList<>();
+        long remainingBytes = storage.getStoredSetCache().getPrefetchLimitBytes();
+        for (FileDeletes deletes : write.getFileDeletesList()) {
+            if (deletes.getLayersCount() > 0 && isNeeded.test(deletes.getFile())) {
+                for (MaskLayerRecord layer : deletes.getLayersList()) {
+                    sets.add(new StoredPositions(storage.getStoredSetCache(), layer.getPositions()));
+                    remainingBytes -= sets.getLast().estimateDecodedBytes();
+                }
+            }
+            if (remainingBytes < 0) {
+                return;
+            }
         }
+        PageLoads loads = new PageLoads();
+        sets.forEach(set -> set.requestAllPages(loads));
+        loads.loadPages();
     }
 
     /** Returns the number of rows that {@link #applyDeletes} deletes. */

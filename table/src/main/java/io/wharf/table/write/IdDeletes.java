@@ -66,7 +66,7 @@ record IdDeletes(PStack<ObjectReference> files, RowIdSet restoredIds, PStack<Row
     }
 
     @Override
-    public void encodeInto(TableState view, TableState committed, TableWrite.Builder write) {
+    public void encodeInto(TableState view, TableState committed, EncodedSegments segments, TableWrite.Builder write) {
         write.addAllDeleteFiles(files)
                 .setRestoredRowIds(restoredIds.encodeSet())
                 .setDeletedRowIds(mergeInlineSets().encodeSet());

@@ -3,18 +3,12 @@ package io.wharf.table.write;
 import io.wharf.common.FormatFeature;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableStorage;
-import io.wharf.table.deletes.MaskLayer;
-import io.wharf.table.deletes.SparseBitmap;
-import io.wharf.table.encoding.RowIdSet;
-import io.wharf.table.proto.FileDeletes;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.state.PagedMask;
-import io.wharf.table.state.SegmentSetEncoding;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 
@@ -92,28 +86,8 @@ record MaskDeletes(Object lastEdit, boolean hasUploads, int inlineSlotCount, lon
                         Math.max(0, countInlineRows - removed.countInlineRows));
     }
 
-    /** Rows travel by id where every node has the ids in its heap, because those survive a concurrent flush or compaction. */
     @Override
-    public void encodeInto(TableState view, TableState committed, TableWrite.Builder write) {
-        RowIdSet.Builder ids = new RowIdSet.Builder();
-        visitChangedSegments(view.getTree(), committed.getTree(), (segment, earlier) -> {
-            SparseBitmap positions = SparseBitmap.EMPTY;
-            if (segment.hasStoredIds()) {
-                positions = segment.getMask().getRecent().subtract(earlier.getRecent());
-            } else {
-                segment.withMask(earlier.withRecent(segment.getMask().getRecent()))
-                        .collectIdsDeletedSince(earlier, ids);
-            }
-            List<MaskLayer> layers = segment.getMask().listUncommittedLayers();
-            if (!positions.isEmpty() || !layers.isEmpty()) {
-                FileDeletes.Builder deletes = write.addFileDeletesBuilder()
-                        .setFile(SegmentSetEncoding.encodeExtent(segment))
-                        .setHasStoredIds(segment.hasStoredIds())
-                        .setDeletedCount(earlier.getDeletedCount())
-                        .setPositions(positions.toSet().encodeSet());
-                layers.forEach(layer -> deletes.addLayers(layer.encodeLayer()));
-            }
-        });
-        write.setDeletedRowIds(ids.build().encodeSet());
+    public void encodeInto(TableState view, TableState committed, EncodedSegments segments, TableWrite.Builder write) {
+        segments.encodeDeletes(view.getTree(), committed.getTree(), write);
     }
 }

@@ -21,5 +21,5 @@ sealed interface StagedDeletes permits MaskDeletes, IdDeletes {
     StagedDeletes restoreRows(TableState masked, TableState restored);
 
     /** Adds the deletes of {@code view}, which is based on {@code committed}. */
-    void encodeInto(TableState view, TableState committed, TableWrite.Builder write);
+    void encodeInto(TableState view, TableState committed, EncodedSegments segments, TableWrite.Builder write);
 }

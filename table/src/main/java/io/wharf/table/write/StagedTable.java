@@ -201,7 +201,7 @@ record StagedTable(
      *
      * @param committed null if the transaction created the table
      */
-    Optional<TableWrite> encodeWrite(@Nullable TableState committed, TableState view) {
+    Optional<TableWrite> encodeWrite(@Nullable TableState committed, TableState view, EncodedSegments segments) {
         TableWrite.Builder write =
                 TableWrite.newBuilder().setTableId(view.getDefinition().id());
         if (committed != null) {
@@ -213,7 +213,7 @@ record StagedTable(
                                             .isEmpty()));
         }
         if (committed != null && !deletes.isEmpty()) {
-            deletes.encodeInto(view, committed, write);
+            deletes.encodeInto(view, committed, segments, write);
         }
         new TransientKeys(this, committed, view).encodeInto(write);
         for (TableSegment segment : view.listSegments(RowIdSpace.STAGED)) {
@@ -221,7 +221,7 @@ record StagedTable(
                 continue;
             }
             if (segment.getRows() instanceof StoredFile file) {
-                SegmentRecord.Builder stored = write.addFilesBuilder().setFile(file.getDescriptor());
+                SegmentRecord.Builder stored = write.addFilesBuilder().setFile(segments.getDescriptor(file));
                 SegmentSetEncoding.encodeMask(segment.getMask(), stored);
                 Optional.ofNullable(sourceVersions.get(file.getObjectKey())).ifPresent(stored::setSourceVersion);
             } else {

@@ -458,18 +458,18 @@ public final class Workspace {
     }
 
     public TransactionChanges toChanges() {
-        return toChanges(new ProjectionDeltas());
+        return toChanges(new CommitEncoder());
     }
 
-    /** Returns the commit, in time that does not depend on the size of the uploaded files, once {@code deltas} has seen them. */
-    public TransactionChanges toChanges(ProjectionDeltas deltas) {
+    /** Returns the commit. Once {@code encoder} has seen an earlier form of it, only the differences are encoded. */
+    public TransactionChanges toChanges(CommitEncoder encoder) {
         TransactionChanges.Builder changes = encodePreconditions();
         guards.encodePartitions(base, changes);
         changes.addAllPositionEdits(positions.encodeEdits());
         schemaChanges.forEach(change -> changes.addSchemaChanges(DefinitionEncoding.encodeChange(change)));
         stagedTables.forEach((tableId, staged) -> staged.encodeWrite(
-                        base.findTableState(tableId), view.getTableState(tableId))
-                .ifPresent(write -> changes.addWrites(deltas.addDelta(write, describeWrite(tableId)))));
+                        base.findTableState(tableId), view.getTableState(tableId), encoder.getSegments(tableId))
+                .ifPresent(write -> changes.addWrites(encoder.getDeltas().addDelta(write, describeWrite(tableId)))));
         for (long tableId : schemaChanges.isEmpty() ? Set.<Long>of() : stagedTables.keySet()) {
             TableIndexes indexes = view.getTableState(tableId).getIndexes();
             for (StoredIndex index : indexes.listUncommittedIndexes()) {
@@ -652,7 +652,7 @@ public final class Workspace {
             TableState committed = base.getTableState(tableId);
             TableWrite.Builder write =
                     TableWrite.newBuilder().setTableId(tableId).setValidated(committed.encodeCounters());
-            deletes.encodeInto(view.getTableState(tableId), committed, write);
+            deletes.encodeInto(view.getTableState(tableId), committed, new EncodedSegments(), write);
             scope.announceUploads(write);
         }
     }

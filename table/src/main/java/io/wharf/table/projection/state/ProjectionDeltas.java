@@ -149,8 +149,7 @@ public final class ProjectionDeltas {
     private @Nullable DerivedDelta deriveDelta(StagedWrite staged, @Nullable DerivedDelta previous) {
         DerivedDelta start = DerivedDelta.createEmpty(staged.view());
         SegmentTree view = staged.removeInlineRows();
-        List<ChangedRows> changes = TreeDifferences.listStagedRows(staged.committed(), view);
-        long rowCount = ChangedRows.countRows(changes);
+        long rowCount = TreeDifferences.countStagedRows(staged.committed(), view);
         // Only the source version of a shared file protects shared runs from garbage collection.
         Optional<List<ChangedRows>> corrections = previous != null
                         && previous.hasSameLayouts(start)
@@ -165,18 +164,18 @@ public final class ProjectionDeltas {
                         .filter(rows -> ChangedRows.countRows(rows) < rowCount)
                 : Optional.empty();
         if (corrections.isPresent()) {
-            start = Objects.requireNonNull(previous);
-        } else if (staged.sharesFiles()
+            return addChanges(staged, Objects.requireNonNull(previous), corrections.get())
+                    .withTrees(staged.committed(), view);
+        }
+        if (staged.sharesFiles()
                 && rowCount > staged.scope().storage().getOptions().fileRowCount()) {
             return null;
-        } else {
-            Optional<DerivedDelta> floored = FloorPlanner.tryDeriveDelta(
-                    staged, start, changes, (survivors, rows) -> addChanges(staged, survivors, rows));
-            if (floored.isPresent()) {
-                return floored.get().withTrees(staged.committed(), view);
-            }
         }
-        return addChanges(staged, start, corrections.orElse(changes)).withTrees(staged.committed(), view);
+        List<ChangedRows> changes = TreeDifferences.listStagedRows(staged.committed(), view);
+        return FloorPlanner.tryDeriveDelta(
+                        staged, start, changes, (survivors, rows) -> addChanges(staged, survivors, rows))
+                .orElseGet(() -> addChanges(staged, start, changes))
+                .withTrees(staged.committed(), view);
     }
 
     private DerivedDelta addChanges(StagedWrite staged, DerivedDelta delta, List<ChangedRows> changes) {

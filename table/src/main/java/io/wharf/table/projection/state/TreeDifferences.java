@@ -51,6 +51,14 @@ final class TreeDifferences {
         return changes;
     }
 
+    /** Returns the number of rows of {@link #listStagedRows}, in time that depends only on the uncommitted segments. */
+    static long countStagedRows(SegmentTree committed, SegmentTree view) {
+        long addedCount = view.listSegments(RowIdSpace.STAGED.firstId, RowIdSpace.STAGED.endId).stream()
+                .mapToLong(TableSegment::getLiveRowCount)
+                .sum();
+        return addedCount + committed.getLiveRowCount() - (view.getLiveRowCount() - addedCount);
+    }
+
     /** Returns the rows of {@code target} minus those of {@code source}. See {@link #findCorrections}. */
     static Optional<List<ChangedRows>> findChanges(
             TableState table, SegmentTree source, SegmentTree target, long maxPositionCount) {
