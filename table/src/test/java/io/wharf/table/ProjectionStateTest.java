@@ -262,6 +262,55 @@ public class ProjectionStateTest {
         }
     }
 
+    /** Moves and merges of the same runs are prepared together, and commit in any order. One row has a time far in the future. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void appendsPartsThatFollowTheLargestRun(long seed) {
+        Random random = new Random(seed);
+        completeBuild();
+        database.commitRows(LongStream.concat(LongStream.range(KEY_COUNT, 32_000), LongStream.of(1L << 40)));
+        int moveCount = 0;
+        for (int firstKey = 32_000; firstKey < 72_000; firstKey += 5000) {
+            database.commitRows(LongStream.range(firstKey, firstKey + 5000));
+            database.commitWorkspace(stageWrite(random, 0, 300));
+            List<TransactionChanges> edits = new ArrayList<>();
+            do {
+                edits.clear();
+                ProjectionMaintenance projection = getProjection();
+                projection.chooseMove(Set.of()).map(projection::writeMove).ifPresent(edits::add);
+                projection
+                        .chooseMerge(Set.of())
+                        .flatMap(projection::findMergeStep)
+                        .map(Supplier::get)
+                        .ifPresent(edits::add);
+                for (TransactionChanges edit : random.nextInt(4) == 0 ? edits.reversed() : edits) {
+                    if (database.head.checkChanges(edit) instanceof ChangeCheck.Valid) {
+                        assertThat(database.head.listObjects()).noneMatch(Changes.listUploads(edit)::contains);
+                        database.commitChanges(edit);
+                        assertThat(database.head.checkChanges(edit)).isInstanceOf(ChangeCheck.Conflict.class);
+                        moveCount += edit.getProjectionEdits(0).getPartMove().hasTargetId() ? 1 : 0;
+                    }
+                }
+            } while (!edits.isEmpty());
+            assertEqualToScan(database.head);
+            List<Long> times = database.scanTable(database.head).values().stream()
+                    .map(row -> (Long) row.getLast())
+                    .toList();
+            long start = random.nextLong(100_000);
+            assertThat(findReader(database.head)
+                            .orElseThrow()
+                            .readTotals(
+                                    new ProjectionReader.Selection(
+                                            new RowBatch(List.of(), 1), new long[] {start, Long.MAX_VALUE}, false),
+                                    List.of(),
+                                    List.of())
+                            .getRow(0))
+                    .containsExactly(
+                            0L, times.stream().filter(time -> time >= start).count());
+        }
+        assertThat(moveCount).isPositive();
+    }
+
     @Test
     void dividesABuildAmongNodes() {
         for (int firstKey = KEY_COUNT; firstKey < 8000; firstKey += 100) {

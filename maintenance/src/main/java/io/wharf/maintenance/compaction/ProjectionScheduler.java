@@ -155,9 +155,14 @@ final class ProjectionScheduler {
                     .collect(Collectors.toSet());
             hasBusyRuns |= !busyRunIds.isEmpty();
             if (ownsLayout.test(projection.getLayoutId())) {
+                // A move comes first, since a merge would rewrite its parts.
                 projection
-                        .chooseMerge(busyRunIds)
-                        .ifPresent(merge -> startMerge(projection.getLayoutId(), merge, tasks));
+                        .chooseMove(busyRunIds)
+                        .ifPresentOrElse(
+                                move -> startMove(projection.getLayoutId(), move.listRunIds(), busyRunIds, tasks),
+                                () -> projection
+                                        .chooseMerge(busyRunIds)
+                                        .ifPresent(merge -> startMerge(projection.getLayoutId(), merge, tasks)));
             }
         }
         return hasBusyRuns;
@@ -184,6 +189,19 @@ final class ProjectionScheduler {
                         key,
                         (state, share) -> ProjectionMaintenance.findProjection(state, tableId, layoutId)
                                 .flatMap(projection -> projection.findMergeStep(merge, share))));
+    }
+
+    private void startMove(long layoutId, List<Long> runIds, Set<Long> busyRunIds, Tasks tasks) {
+        List<TaskKey> keys =
+                runIds.stream().map(ProjectionScheduler::createMergeKey).toList();
+        tasks.startTask(
+                keys,
+                () -> tasks.commitNextStep(
+                        keys.getFirst(),
+                        state -> ProjectionMaintenance.findProjection(state, tableId, layoutId)
+                                .flatMap(projection -> projection
+                                        .chooseMove(busyRunIds)
+                                        .map(move -> () -> projection.writeMove(move)))));
     }
 
     private void startBuild(long layoutId, Tasks tasks, Supplier<WorkShare> shares) {

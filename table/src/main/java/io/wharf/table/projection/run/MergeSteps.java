@@ -96,9 +96,7 @@ public record MergeSteps(UploadScope scope, ProjectionShape shape, List<Projecti
 
     private ProjectionEdit.Builder finishStep(
             ProjectionMergeStep step, List<ProjectionPart> earlierParts, List<ProjectionPart> parts) {
-        PartUploader uploader = new PartUploader(scope, new RunLayout(shape), RunOptions.DEFAULT, _ -> {});
-        return ProjectionEdit.newBuilder()
-                .setMergeStep(step.toBuilder().addAllOutputParts(SpanWriter.addSpans(uploader, earlierParts, parts)));
+        return ProjectionEdit.newBuilder().setMergeStep(RunMerger.finishStep(scope, shape, step, earlierParts, parts));
     }
 
     private List<ProjectionPart> writeParts(List<ProjectionMergeTask> tasks, Executor executor) {

@@ -83,21 +83,16 @@ public final class RunMerger {
         return new Plan(step.build(), createTasks(inputs, splits), earlierParts);
     }
 
-    /** Returns the step to commit. {@code taskResults} are in the order of the plan's tasks. It may upload one small object. */
-    public static ProjectionMergeStep finishStep(
+    /** Returns {@code step} with {@code parts}, which follow {@code earlierParts} in the output. It may upload one small object. */
+    static ProjectionMergeStep finishStep(
             UploadScope scope,
             ProjectionShape shape,
-            Plan plan,
-            List<List<ProjectionPart>> taskResults,
-            Consumer<String> uploadListener) {
-        if (taskResults.size() != plan.tasks.size()) {
-            throw new IllegalArgumentException("taskResults has %d elements, but %d were expected"
-                    .formatted(taskResults.size(), plan.tasks.size()));
-        }
-        List<ProjectionPart> parts = taskResults.stream().flatMap(List::stream).toList();
-        PartUploader uploader = new PartUploader(scope, new RunLayout(shape), RunOptions.DEFAULT, uploadListener);
-        return plan.step.toBuilder()
-                .addAllOutputParts(SpanWriter.addSpans(uploader, plan.earlierParts, parts))
+            ProjectionMergeStep step,
+            List<ProjectionPart> earlierParts,
+            List<ProjectionPart> parts) {
+        PartUploader uploader = new PartUploader(scope, new RunLayout(shape), RunOptions.DEFAULT, _ -> {});
+        return step.toBuilder()
+                .addAllOutputParts(SpanWriter.addSpans(uploader, earlierParts, parts))
                 .build();
     }
 

@@ -30,12 +30,16 @@ public final class RunRecords {
     /** Returns the objects that {@code step} adds. */
     public static List<ObjectReference> listObjects(ProjectionMergeStep step) {
         return step.getJoinsShares()
-                ? step.getOutputPartsList().stream()
-                        .flatMap(part -> part.getSpansList().stream())
-                        .map(ProjectionSpan::getObject)
-                        .distinct()
-                        .toList()
+                ? listSpanObjects(step.getOutputPartsList())
                 : listObjects(step.getOutputPartsList());
+    }
+
+    public static List<ObjectReference> listSpanObjects(List<ProjectionPart> parts) {
+        return parts.stream()
+                .flatMap(part -> part.getSpansList().stream())
+                .map(ProjectionSpan::getObject)
+                .distinct()
+                .toList();
     }
 
     static List<ProjectionPart> listStagedParts(ProjectionRunRecord run) {

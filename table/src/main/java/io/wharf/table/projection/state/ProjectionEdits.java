@@ -4,19 +4,20 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.wharf.table.projection.run.PartMoves;
 import io.wharf.table.projection.run.RunRecords;
 import io.wharf.table.projection.state.StoredProjection.RunRole;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionBuild;
 import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.ProjectionMergeStep;
+import io.wharf.table.proto.ProjectionPartMove;
 import io.wharf.table.proto.ProjectionRunRecord;
 import io.wharf.table.state.TableState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Checks and applies a {@link ProjectionEdit}, without I/O. Its commit has the table's definition version as a precondition. */
 public final class ProjectionEdits {
@@ -41,6 +42,7 @@ public final class ProjectionEdits {
                         canMerge(projection, edit.getMergeShare().getStep())
                                 && RunRecords.stageShare(projection.runs().getRecords(), edit.getMergeShare())
                                         .isPresent();
+                    case PART_MOVE -> canMove(projection, edit.getPartMove());
                     case KIND_NOT_SET -> false;
                 };
     }
@@ -53,12 +55,18 @@ public final class ProjectionEdits {
     }
 
     public static List<ObjectReference> listObjects(ProjectionEdit edit) {
-        return Stream.concat(
-                        StoredRuns.listObjects(edit.getRunsList()).stream(),
-                        RunRecords.listObjects(
-                                edit.hasMergeShare() ? edit.getMergeShare().getStep() : edit.getMergeStep())
-                                .stream())
-                .toList();
+        return switch (edit.getKindCase()) {
+            case MERGE_STEP -> RunRecords.listObjects(edit.getMergeStep());
+            case MERGE_SHARE -> RunRecords.listObjects(edit.getMergeShare().getStep());
+            case PART_MOVE -> RunRecords.listSpanObjects(edit.getPartMove().getPartsList());
+            case REFRESH, BUILD_START, BUILD_STEP, KIND_NOT_SET -> StoredRuns.listObjects(edit.getRunsList());
+        };
+    }
+
+    private static boolean canMove(StoredProjection projection, ProjectionPartMove move) {
+        return projection.findRole(move.getSourceId()) == RunRole.KEPT
+                && projection.findRole(move.getTargetId()) == RunRole.KEPT
+                && PartMoves.applyMove(projection.runs().getRecords(), move).isPresent();
     }
 
     private static boolean isRemaining(ProjectionBuild step, ProjectionBuild build) {
@@ -103,6 +111,7 @@ public final class ProjectionEdits {
                                 .build());
             case MERGE_STEP -> applyMergeStep(projection, edit.getMergeStep());
             case MERGE_SHARE -> projection.withContent(runs.stageShare(edit.getMergeShare()), projection.pending());
+            case PART_MOVE -> projection.withContent(runs.applyMove(edit.getPartMove()), projection.pending());
             case KIND_NOT_SET -> throw new IllegalArgumentException("a projection edit has no kind");
         };
     }

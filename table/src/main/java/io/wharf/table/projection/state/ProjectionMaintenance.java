@@ -9,6 +9,7 @@ import io.wharf.table.merge.MergeStep;
 import io.wharf.table.merge.WorkShare;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.run.MergeSteps;
+import io.wharf.table.projection.run.PartMoves;
 import io.wharf.table.projection.run.RunMergePolicy;
 import io.wharf.table.projection.run.RunWriter;
 import io.wharf.table.projection.state.StoredProjection.RunRole;
@@ -22,6 +23,7 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;
 import io.wharf.table.write.UploadScope;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -165,6 +167,28 @@ public final class ProjectionMaintenance {
                         projection.layout().getShape(),
                         projection.runs().getRecords())
                 .findStep(merge, work, this::createCommit);
+    }
+
+    /** Returns a move of parts among the runs that are neither in {@code busyRunIds} nor in an unfinished merge. */
+    public Optional<PartMoves.Move> chooseMove(Set<Long> busyRunIds) {
+        List<ProjectionRunRecord> runs = projection.runs().getRecords();
+        Set<Long> excludedIds = new HashSet<>(busyRunIds);
+        RunMergePolicy.listUnfinishedMerges(runs).forEach(merge -> excludedIds.addAll(merge.getRunIds()));
+        return createMoves()
+                .chooseMove(runs.stream()
+                        .filter(run ->
+                                !excludedIds.contains(run.getId()) && projection.findRole(run.getId()) == RunRole.KEPT)
+                        .toList());
+    }
+
+    /** Returns the commit of {@code move}, which was chosen in this state. */
+    public TransactionChanges writeMove(PartMoves.Move move) {
+        return createCommit(
+                ProjectionEdit.newBuilder().setPartMove(createMoves().writeMove(move)));
+    }
+
+    private PartMoves createMoves() {
+        return new PartMoves(state.getUploadScope(), projection.layout().getShape());
     }
 
     /** Returns the started merges in which all nodes of the group take part. */

@@ -3,11 +3,13 @@ package io.wharf.table.projection.state;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.wharf.table.projection.run.PartMoves;
 import io.wharf.table.projection.run.RunRecords;
 import io.wharf.table.projection.run.StoredRun;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionMergeShare;
 import io.wharf.table.proto.ProjectionMergeStep;
+import io.wharf.table.proto.ProjectionPartMove;
 import io.wharf.table.proto.ProjectionRunRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -69,6 +71,11 @@ final class StoredRuns {
 
     StoredRuns applyStep(ProjectionMergeStep step) {
         return replaceRecords(RunRecords.applyStep(records, detachMessage(step, ProjectionMergeStep.parser()))
+                .orElseThrow());
+    }
+
+    StoredRuns applyMove(ProjectionPartMove move) {
+        return replaceRecords(PartMoves.applyMove(records, detachMessage(move, ProjectionPartMove.parser()))
                 .orElseThrow());
     }
 

@@ -156,11 +156,11 @@ class RunPropertyTest {
             ProjectionMergeStep step = RunMerger.finishStep(
                     uploader.scope(),
                     shape,
-                    plan,
+                    plan.step(),
+                    plan.earlierParts(),
                     plan.tasks().stream()
-                            .map(task -> RunMerger.runTask(uploader, task))
-                            .toList(),
-                    _ -> {});
+                            .flatMap(task -> RunMerger.runTask(uploader, task).stream())
+                            .toList());
             storedRuns = new ArrayList<>(RunRecords.applyStep(storedRuns, step).orElseThrow());
             assertThat(RunRecords.applyStep(storedRuns, step)).isEmpty();
         }

@@ -306,10 +306,10 @@ class RunReaderTest {
     private ProjectionMergeStep writeStep(List<ProjectionRunRecord> runs, RunMergePolicy.Merge merge) {
         RunMerger.Plan plan = RunMerger.planStep(
                 database.storage, SHAPE, runs, merge, 1 + runs.getLast().getPartsCount() % 3);
-        List<List<ProjectionPart>> parts = plan.tasks().stream()
-                .map(task -> RunMerger.runTask(scope, SHAPE, task, _ -> {}))
+        List<ProjectionPart> parts = plan.tasks().stream()
+                .flatMap(task -> RunMerger.runTask(scope, SHAPE, task, _ -> {}).stream())
                 .toList();
-        return RunMerger.finishStep(scope, SHAPE, plan, parts, _ -> {});
+        return RunMerger.finishStep(scope, SHAPE, plan.step(), plan.earlierParts(), parts);
     }
 
     /** Returns a reader with an empty node cache, and forgets the earlier reads. */
