@@ -23,6 +23,9 @@ public final class DatabaseHistory {
     /** A rebuilt state holds its own copy of the unflushed rows, so few are kept. */
     private static final int MAX_CACHED_VERSION_COUNT = 2;
 
+    private static final int MAX_REPORTED_VERSION_COUNT = 4;
+    private static final Duration REPORTED_VERSION_EXPIRY = Duration.ofMinutes(10);
+
     /** Commit times may be twice the tolerance ahead of a clock that is itself within the tolerance. */
     private static final long MAX_CLOCK_DIFFERENCE_MICROS = 4 * ClusterClock.TOLERANCE_MICROS;
 
@@ -37,6 +40,14 @@ public final class DatabaseHistory {
             .maximumSize(MAX_CACHED_VERSION_COUNT)
             .softValues()
             .build();
+    /** These share most of their structure with the head, until their rows are flushed. */
+    private final Cache<Long, LogHead> reportedVersions = Caffeine.newBuilder()
+            .maximumSize(MAX_REPORTED_VERSION_COUNT)
+            .expireAfterWrite(REPORTED_VERSION_EXPIRY)
+            .softValues()
+            .executor(Runnable::run)
+            .build();
+
     private final ReentrantLock rebuildLock = new ReentrantLock();
 
     DatabaseHistory(Database database, CommitEnvironment environment) {
@@ -112,8 +123,14 @@ public final class DatabaseHistory {
         }
     }
 
+    /** Notes that a client has learned the version of {@code head}, and so may soon ask for it, or for the changes since. */
+    public void recordReportedVersion(LogHead head) {
+        reportedVersions.put(head.getVersion(), head);
+    }
+
     private LogHead rebuildVersion(long version) {
-        LogHead cached = rebuiltVersions.getIfPresent(version);
+        LogHead reported = reportedVersions.getIfPresent(version);
+        LogHead cached = reported == null ? rebuiltVersions.getIfPresent(version) : reported;
         if (cached != null) {
             return cached;
         }

@@ -243,6 +243,28 @@ class StreamTest extends EngineTestBase {
     }
 
     @Test
+    void failsAcrossAttachPartition() {
+        String start = readVersion();
+        local.execute("CREATE TABLE parts (id bigint PRIMARY KEY, balance bigint NOT NULL) PARTITION BY RANGE (id)");
+        local.execute("ALTER TABLE parts ATTACH PARTITION accounts DEFAULT");
+        remote.expectError("SELECT * FROM s", "55000");
+        remote.expectError("SELECT * FROM accounts CHANGES AT (VERSION => %s)".formatted(start), "55000");
+    }
+
+    @Test
+    void readsOnlyTheChangedRowsOfALargeTable() {
+        local.execute("INSERT INTO accounts SELECT n, n * 7919::bigint % 1000003 FROM generate_series(3, 1500000) n");
+        local.execute("ALTER STREAM s ADVANCE");
+        local.execute("UPDATE accounts SET balance = -1 WHERE id IN (10, 700000, 1400000)");
+        cluster.compactTables(databaseName);
+        long initialBytes = cluster.countFetchedBytes();
+        assertThat(remote.query("SELECT count(*), sum(id), min(balance) FROM s"))
+                .containsExactly("6|4200020|-1");
+        assertThat(remote.query("EXPLAIN SELECT * FROM s").getFirst()).isEqualTo("Local executor");
+        assertThat(cluster.countFetchedBytes() - initialBytes).isLessThan(200_000);
+    }
+
+    @Test
     void hasNoPositionAfterADumpIsRestored() {
         assertThat(local.query("SELECT pg_get_viewdef(oid), reloptions::text FROM pg_class WHERE relname = 's'"))
                 .containsExactly(" SELECT * FROM public.accounts;|{stream=true,append_only=false,retention=1209600s}");

@@ -9,6 +9,7 @@ import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.Database;
+import io.wharf.commit.DatabaseHistory;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.PositionStates;
 import io.wharf.commit.log.HistoryReader;
@@ -34,6 +35,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -109,6 +112,47 @@ class StreamLifecycleTest extends InProcessCluster {
     }
 
     @Test
+    void expiresWithinADayOfAnErasure() {
+        engine.executeString(DATABASE, "CREATE OR REPLACE STREAM s ON TABLE counters");
+        trimLog(node, counters, counters.putRange(0, ROW_COUNT, 2));
+        long dayMicros = TimeUnit.DAYS.toMicros(1);
+        DatabaseHistory history = counters.database.getHistory();
+        assertThat(readPosition().getExpiryMicros()).isGreaterThan(history.readClockMicros() + 13 * dayMicros);
+        engine.executeString(DATABASE, "VACUUM FULL counters");
+        collectUntil(() -> readPosition().getExpiryMicros() <= history.readClockMicros() + dayMicros);
+        assertOriginalRows(node.service);
+    }
+
+    @Test
+    void keepsTheMoveOfAConsumerThatOvertakesTheCollector() {
+        long version = counters.putRange(0, ROW_COUNT, 2);
+        AtomicBoolean hasAdvanced = new AtomicBoolean();
+        node.store.injectOnce(FaultyStore.Operation.WRITE, ".image", request -> {
+            engine.executeString(DATABASE, "ALTER STREAM s ADVANCE");
+            hasAdvanced.set(true);
+            return request.get();
+        });
+        trimLog(node, counters, version);
+        assertThat(hasAdvanced).isTrue();
+        assertThat(readPosition().getVersion()).isGreaterThanOrEqualTo(version);
+    }
+
+    @Test
+    void keepsTheRowsOfAReaderAfterThePositionHasMoved() {
+        counters.putRange(0, ROW_COUNT, 2);
+        counters.compactTable();
+        try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
+            PositionStates.PinnedTable table = acquireTable(counters.database, snapshot);
+            engine.executeString(DATABASE, "ALTER STREAM s ADVANCE");
+            for (int round = 0; round < 3; round++) {
+                trimLog(node, counters, counters.putCounter(0, round));
+            }
+            assertThat(listKeysWithSuffix(".parquet")).containsAll(originalFileKeys);
+            table.release().run();
+        }
+    }
+
+    @Test
     void savesAnImageIfItIsCreatedAfterTheLogWasTrimmed() {
         engine.executeString(DATABASE, "DROP STREAM s");
         try (PinnedSnapshot snapshot = counters.database.acquireSnapshot(0, true)) {
@@ -174,16 +218,20 @@ class StreamLifecycleTest extends InProcessCluster {
     private void assertOriginalRows(CommitService service) {
         Database database = service.openDatabase(DATABASE);
         try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
-            PositionStates.PinnedTable table = database.getPositionStates()
-                    .acquireTable(
-                            snapshot.getState(),
-                            Iterables.getOnlyElement(
-                                    snapshot.getState().getPositions().asMap().keySet()))
-                    .orElseThrow();
+            PositionStates.PinnedTable table = acquireTable(database, snapshot);
             assertOriginalRows(table.state());
             table.release().run();
         }
         assertThat(verifyStorage().problems()).isEmpty();
+    }
+
+    private static PositionStates.PinnedTable acquireTable(Database database, PinnedSnapshot snapshot) {
+        return database.getPositionStates()
+                .acquireTable(
+                        snapshot.getState(),
+                        Iterables.getOnlyElement(
+                                snapshot.getState().getPositions().asMap().keySet()))
+                .orElseThrow();
     }
 
     private static void assertOriginalRows(DatabaseState state) {

@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
  * Consumes a stream of the counters. Each commit appends the signed checksum of its changes to a table without a key, so only the position
  * keeps competing consumers from processing a change twice.
  */
-record StreamConsumer(CounterTable counters, PinnedSnapshot snapshot) {
+record StreamConsumer(CounterTable counters, PinnedSnapshot snapshot, Runnable delay) {
     private static final List<ColumnDefinition> COLUMNS =
             List.of(new ColumnDefinition(1, "checksum", SqlType.BIGINT, true));
     private static final TableDefinition CHECKSUMS =
@@ -41,8 +41,8 @@ record StreamConsumer(CounterTable counters, PinnedSnapshot snapshot) {
     private static final ViewDefinition STREAM = new ViewDefinition(202, "public", "changes", List.of(), "", List.of());
     private static final ChangePositions.Key KEY = new ChangePositions.Key(STREAM.id(), CounterTable.TABLE_ID);
 
-    /** Checks that the consumed and the pending changes add up to the table. Then runs {@code delay}, and commits the pending ones. */
-    void consumeChanges(Runnable delay) {
+    /** Checks that the consumed and the pending changes add up to the table. Then commits the pending ones. */
+    void consumeChanges() {
         DatabaseState state = snapshot.getState();
         Workspace workspace = Workspace.begin(state);
         ChangePosition position = state.getPositions().findPosition(KEY);
@@ -79,6 +79,7 @@ record StreamConsumer(CounterTable counters, PinnedSnapshot snapshot) {
         PositionStates.PinnedTable earlier =
                 counters.database.getPositionStates().acquireTable(state, KEY).orElseThrow(this::explainMissingTable);
         try {
+            delay.run();
             TableState earlierTable = earlier.state().getTableState(KEY.tableId());
             return computeChecksum(selectRows(table, earlierTable)) - computeChecksum(selectRows(earlierTable, table));
         } finally {

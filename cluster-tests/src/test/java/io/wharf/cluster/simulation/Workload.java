@@ -175,7 +175,7 @@ final class Workload {
                 () -> scheduler.sleepNanos(scheduler.drawFault(0.4) ? scheduler.drawNanos(MAX_SCAN_DURATION) : 0);
         try (PinnedSnapshot snapshot = acquireSnapshot(counters)) {
             delay.run();
-            new StreamConsumer(counters, snapshot).consumeChanges(delay);
+            new StreamConsumer(counters, snapshot, delay).consumeChanges();
         }
     }
 

@@ -54,6 +54,7 @@ final class LogViews {
     }
 
     static Map<String, Object> describeHistory(SessionState session, DatabaseSnapshot snapshot) {
+        session.transactions.getTransaction().reportVersion();
         DatabaseHistory.Summary summary =
                 session.database.getDatabase().getHistory().readSummary();
         Map<String, Object> row = new HashMap<>(

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** The rows of {@code wharf_streams}. */
@@ -58,10 +57,8 @@ final class StreamViews {
                     "position_time", position.getEpochMicros(),
                     "has_changes", hasChanges,
                     "lag", Retentions.convertToInterval(Duration.of(lagMicros, ChronoUnit.MICROS))));
-            if (position.getRetainedSinceMicros() != 0) {
-                row.put(
-                        "stale_after",
-                        position.getRetainedSinceMicros() + TimeUnit.MICROSECONDS.convert(options.retention()));
+            if (position.getExpiryMicros() != 0) {
+                row.put("stale_after", position.getExpiryMicros());
             }
         }
         return row;

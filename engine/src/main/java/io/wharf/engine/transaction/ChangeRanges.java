@@ -143,7 +143,8 @@ public final class ChangeRanges {
         return (position == null
                         ? new WharfException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                holderName + " has no position, because it was restored from a dump")
+                                holderName
+                                        + " has no position, because it was restored from a dump or its table has become a partition")
                         : new WharfException(
                                 SqlState.SNAPSHOT_TOO_OLD,
                                 "%s is stale: its changes since version %d were not consumed within its retention"

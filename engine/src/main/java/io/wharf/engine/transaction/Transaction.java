@@ -322,6 +322,14 @@ public final class Transaction implements SnapshotHolder {
         return pastVersions.pinVersion(version);
     }
 
+    /** Notes that the client learns the version of the current snapshot. */
+    public void reportVersion() {
+        PinnedSnapshot snapshot = pin;
+        if (snapshot != null) {
+            database.getDatabase().getHistory().recordReportedVersion(snapshot.getHead());
+        }
+    }
+
     /** Returns the committed state of the current snapshot, which {@link #pinPastVersion} then has too. */
     public DatabaseState pinSnapshotVersion() {
         return pastVersions.keepSnapshot(requireSnapshot());

@@ -18,6 +18,7 @@ import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,9 @@ final class PositionRetention {
 
     /** The wall clock also counts downtime, so consumers get this long after the start of a collector. */
     private static final Duration MAX_GRACE_PERIOD = Duration.ofHours(1);
+
+    /** The longest retention of a position that precedes a VACUUM FULL of its table, and so may keep erased values. */
+    private static final Duration MAX_ERASURE_DELAY = Duration.ofHours(24);
 
     private final Database database;
     private final ClusterClock clock;
@@ -61,17 +65,15 @@ final class PositionRetention {
             return true;
         }
         ChangePosition.Builder replacement = position.toBuilder().setMinChangeCount(table.getChangeCount());
+        Duration retention = getRetention(head.getCatalog(), key);
         try {
-            if (isExpired(position, getRetention(head.getCatalog(), key))) {
+            if (isExpired(position, retention)) {
                 commitEdit(
                         key, position, replacement.clearImage().setIsStale(true).build());
                 return true;
             }
-            if (position.getRetainedSinceMicros() == 0) {
-                replacement.setRetainedSinceMicros(clock.readMicros());
-            }
             if (position.hasImage()) {
-                commitEdit(key, position, replacement.build());
+                commitEdit(key, position, limitExpiry(replacement, retention, table));
                 return true;
             }
             Optional<PositionStates.PinnedTable> earlier =
@@ -82,13 +84,8 @@ final class PositionRetention {
                             pinned.state(),
                             head.getUploadScope(),
                             head.getStorage().getTransfers()::uploadBytes);
-                    commitEdit(
-                            key,
-                            position,
-                            replacement
-                                    .setVersion(pinned.state().getVersion())
-                                    .setImage(image)
-                                    .build());
+                    replacement.setVersion(pinned.state().getVersion()).setImage(image);
+                    commitEdit(key, position, limitExpiry(replacement, retention, table));
                 } finally {
                     pinned.release().run();
                 }
@@ -113,9 +110,21 @@ final class PositionRetention {
                 : StreamOptions.DEFAULT_RETENTION;
     }
 
+    private ChangePosition limitExpiry(ChangePosition.Builder position, Duration retention, TableState table) {
+        boolean precedesErasure = table.getCounters().fencesAnyVersion(List.of(position.getVersion()));
+        long expiryMicros = clock.readMicros()
+                + TimeUnit.MICROSECONDS.convert(
+                        precedesErasure ? Comparators.min(retention, MAX_ERASURE_DELAY) : retention);
+        return position.setExpiryMicros(
+                        position.getExpiryMicros() == 0
+                                ? expiryMicros
+                                : Math.min(position.getExpiryMicros(), expiryMicros))
+                .build();
+    }
+
     private boolean isExpired(ChangePosition position, Duration retention) {
-        return position.getRetainedSinceMicros() != 0
-                && clock.readMicros() - position.getRetainedSinceMicros() >= TimeUnit.MICROSECONDS.convert(retention)
+        return position.getExpiryMicros() != 0
+                && clock.readMicros() >= position.getExpiryMicros()
                 && clock.getUptime().compareTo(Comparators.min(retention, MAX_GRACE_PERIOD)) >= 0;
     }
 

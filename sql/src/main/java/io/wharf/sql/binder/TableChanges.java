@@ -224,6 +224,11 @@ final class TableChanges {
         PastTable earlier = findTable(start, table)
                 .map(found -> context.getPastTables().addPositionTable(found, Objects.requireNonNull(start)))
                 .orElse(null);
+        if (earlier != null && table.isPartition() && getStorageId(earlier.definition()) != getStorageId(table)) {
+            throw new WharfException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the changes of table \"%s\" cannot be read across ATTACH PARTITION".formatted(table.name()));
+        }
         TableDefinition later = findTable(bounds.end(), table).orElse(table);
         context.getPastTables().addPositionTable(later, bounds.end());
         long startVersion = earlier == null ? -1 : earlier.version();

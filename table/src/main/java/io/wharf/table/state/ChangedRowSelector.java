@@ -29,6 +29,11 @@ public final class ChangedRowSelector {
     /** A scan of a segment in which more than this share of the rows has changed is cheaper than a copy. */
     private static final int MIN_ROWS_PER_COPIED_ROW = 8;
 
+    /** The same after a bulk write, whose rows do not all fit the heap. At this density, a copy is about as large as a mask. */
+    private static final int MIN_ROWS_PER_COPIED_BULK_ROW = 512;
+
+    private static final long MIN_BULK_ROW_COUNT = 2_000_000;
+
     private static final int MAX_BATCH_ROW_COUNT = 1 << 16;
     private static final long MAX_BATCH_BYTES = 16 << 20;
     private static final int ESTIMATED_VALUE_BYTES = 16;
@@ -40,6 +45,7 @@ public final class ChangedRowSelector {
     private final UploadScope scope;
     private final MemoryAccount account;
     private final StoredSetWriter setWriter;
+    private final int minRowsPerCopiedRow;
     private final LongArrayList pendingAddresses = new LongArrayList();
     private long pendingBytes;
     private TableState result;
@@ -52,6 +58,9 @@ public final class ChangedRowSelector {
         this.scope = scope;
         this.account = account;
         this.setWriter = scope.openSetWriter();
+        this.minRowsPerCopiedRow = TableDifference.estimateRowCount(other, table) < MIN_BULK_ROW_COUNT
+                ? MIN_ROWS_PER_COPIED_ROW
+                : MIN_ROWS_PER_COPIED_BULK_ROW;
         this.result = TableState.createEmpty(definition);
     }
 
@@ -109,7 +118,7 @@ public final class ChangedRowSelector {
         }
         if (other.getTree().listSegments(segment.getFirstRowId(), segment.getEndRowId()).stream()
                         .allMatch(candidate -> candidate.getLiveRowCount() == 0)
-                && liveRowCount > segment.getRowCount() / MIN_ROWS_PER_COPIED_ROW) {
+                && liveRowCount > segment.getRowCount() / minRowsPerCopiedRow) {
             putSegment(segment);
             return;
         }
@@ -117,7 +126,7 @@ public final class ChangedRowSelector {
         if (positions.isEmpty()) {
             return;
         }
-        if (positions.size() > segment.getRowCount() / MIN_ROWS_PER_COPIED_ROW || !tryCopyRows(segment, positions)) {
+        if (positions.size() > segment.getRowCount() / minRowsPerCopiedRow || !tryCopyRows(segment, positions)) {
             addMaskedSegment(segment, positions);
         }
     }
