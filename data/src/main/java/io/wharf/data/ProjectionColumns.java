@@ -159,7 +159,7 @@ public final class ProjectionColumns {
                         "the argument of " + measure.function,
                         measure.columnIndex,
                         types,
-                        "Totals hold sums of integers, numerics and intervals, and extremes of numbers, times and intervals. "
+                        "Totals hold sums of numbers and intervals, and extremes of numbers, times and intervals. "
                                 + "For other aggregates, list the column in INCLUDE.");
             }
         }
@@ -170,7 +170,10 @@ public final class ProjectionColumns {
     public static boolean supportsMeasure(String function, SqlType type) {
         return switch (function) {
             case "count" -> true;
-            case "sum" -> INTEGER_KINDS.contains(type.kind()) || type.kind() == TypeKind.NUMERIC;
+            case "sum" ->
+                INTEGER_KINDS.contains(type.kind())
+                        || type.kind() == TypeKind.NUMERIC
+                        || type.getVectorKind() == VectorKind.DOUBLE;
             default ->
                 type.getVectorKind() == VectorKind.LONG
                         || type.getVectorKind() == VectorKind.DOUBLE

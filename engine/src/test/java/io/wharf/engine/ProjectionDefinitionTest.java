@@ -56,7 +56,7 @@ class ProjectionDefinitionTest extends StoredIndexTestBase {
                 + "INCLUDE (id, customer_id, city, status, charge, score, is_paid)");
         assertThat(printIndex("p"))
                 .endsWith(
-                        "WITH (groups='status; is_paid', measures='count(*), min(created_at), max(created_at), sum(charge)')");
+                        "WITH (groups='status; is_paid', measures='count(*), min(created_at), max(created_at), sum(charge), sum(score)')");
     }
 
     @Test
@@ -73,7 +73,7 @@ class ProjectionDefinitionTest extends StoredIndexTestBase {
         assertThat(listLayouts("copied").getFirst().getShape())
                 .isEqualTo(listLayouts("moved").getFirst().getShape());
 
-        local.expectError("ALTER TABLE moved ALTER charge TYPE float8", "42P17");
+        local.expectError("ALTER TABLE moved ALTER charge TYPE date USING NULL", "42P17");
         local.expectError("ALTER TABLE moved ALTER created_at TYPE text", "42P17");
         local.expectError("ALTER TABLE moved ALTER city TYPE int USING 1", "42883");
         local.execute("ALTER TABLE moved ALTER weight TYPE bigint");
@@ -122,7 +122,6 @@ class ProjectionDefinitionTest extends StoredIndexTestBase {
             projection (created_at) WITH (groups = 'status city')                     | 22023
             projection (created_at) WITH (groups = 'status', groups = 'city')         | 22023
             projection (created_at) WITH (resolution = '1 minute')                    | 22023
-            projection (created_at) WITH (measures = 'sum(score)')                    | 42P17
             projection (created_at) WITH (measures = 'sum(random())')                 | 42P17
             projection (created_at) WITH (measures = 'sum(sum(weight))')              | 42803
             projection (created_at) WITH (measures = 'stddev(weight)')                | 22023

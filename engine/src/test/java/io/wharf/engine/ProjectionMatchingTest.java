@@ -46,7 +46,10 @@ class ProjectionMatchingTest extends ProjectionTestBase {
             (at) INCLUDE (amount) | SELECT sum(amount), avg(amount) FROM events WHERE at < '2024-03-09 00:03' | totals
             (day) INCLUDE (amount) | SELECT date_trunc('month', day), day - date '2024-01-01' > 40, sum(amount) FROM events GROUP BY 1, 2 | totals
             (day) | SELECT count(*) FROM events WHERE day >= timestamptz '2024-02-01 03:00+00' | totals
-            (tick) | SELECT tick / 1000, count(*) FROM events WHERE tick <> 32 GROUP BY 1 | totals
+            (tick) | SELECT count(*) FROM events WHERE tick <@ int8range(-4963, 180, '(]') | totals
+                    (day) | SELECT count(*) FROM events WHERE daterange(NULL, '2024-02-01', '[]') @> day | totals
+                    (day) | SELECT count(*) FROM events WHERE day <@ 'empty'::daterange | totals
+                    (tick) | SELECT tick / 1000, count(*) FROM events WHERE tick <> 32 GROUP BY 1 | totals
             ((doc ->> 'zone'), at) INCLUDE (id) | SELECT count(*) FROM events WHERE doc ->> 'zone' = 'z1' | totals
             ((doc ->> 'zone'), at) INCLUDE (id) | SELECT id FROM events WHERE doc ->> 'zone' = 'z1' ORDER BY at LIMIT 2 | ordered entries.*
             (at) WITH (groups = 'doc ->> ''zone''') | SELECT doc ->> 'zone', count(*) FROM events GROUP BY 1 | totals
@@ -59,7 +62,8 @@ class ProjectionMatchingTest extends ProjectionTestBase {
             (at) WITH (measures = 'sum(id)') | SELECT avg(id::numeric - 0.5), sum(id::numeric + id) FROM events | totals
             (kind, at) INCLUDE (id) | WITH r AS (SELECT id, kind, id + 1 AS next FROM events WHERE kind < 3 AND kind >= 0) SELECT a.kind, count(*), max(b.id) FROM r a JOIN r b ON a.next = b.id GROUP BY 1 | entries
             (kind, at) | WITH r AS (SELECT * FROM events WHERE kind IN (1, 2)) SELECT a.kind, count(b.kind), sum(b.kind) FROM (SELECT DISTINCT kind FROM r) a LEFT JOIN r b ON b.kind = a.kind + 1 GROUP BY 1 | totals
-            (kind, at) | SELECT n FROM unnest(string_to_array(repeat('9,1,', 150), ',', '')::int[]) n WHERE NOT EXISTS (SELECT FROM events WHERE kind = n) | entries
+            (kind, at) | SELECT n FROM unnest(string_to_array(repeat('9,1,', 150), ',', '')::int[]) n WHERE NOT EXISTS (SELECT FROM events WHERE kind = n) | totals
+                    (kind, at) INCLUDE (id) | SELECT n FROM unnest(string_to_array(repeat('9,1,', 150), ',', '')::int[]) n WHERE NOT EXISTS (SELECT FROM events WHERE kind = n AND id > 5) | entries
             (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces > 1 | totals
             (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces = 3 | entries
             """)
@@ -148,6 +152,27 @@ class ProjectionMatchingTest extends ProjectionTestBase {
         assertThat(local.query("SELECT sum(x) FROM wide"))
                 .containsExactly("299999999999999999998500.000000000000000000");
         assertThat(listProjectionNotes(local, "SELECT sum(x) FROM wide")).containsExactly("p: totals");
+    }
+
+    @Test
+    void sumsFloatsExactlyOrReadsTheirEntries() {
+        local.execute("""
+            CREATE TABLE floats (tick int, wide float8, narrow real);
+            INSERT INTO floats SELECT id, CASE id WHEN 1 THEN 1e18 WHEN 2 THEN -0.1 ELSE 0.25 END, id % 8 FROM events;
+            INSERT INTO floats VALUES (-1, 'NaN'), (-2, 'infinity'), (-3, 1e300), (-4, 1e-300), (-5, NULL);
+            CREATE INDEX p ON floats USING projection (tick) INCLUDE (wide, narrow);
+            DELETE FROM floats WHERE tick = 1""");
+        assertThat(local.query("SELECT sum(wide) FROM floats WHERE tick BETWEEN 1 AND 2"))
+                .containsExactly("-0.1");
+        for (String call : List.of("sum(wide)", "avg(wide)", "sum(narrow)", "avg(narrow)")) {
+            assertAnswer(local, "SELECT " + call + " FROM floats WHERE tick > 2", "p: totals");
+        }
+        assertAnswer(local, "SELECT sum(wide) FROM floats WHERE tick = -5", "p: totals");
+        for (int tick = -4; tick < 0; tick++) {
+            assertAnswer(local, "SELECT sum(wide) FROM floats WHERE tick = " + tick, "p: entries");
+        }
+        local.execute("DELETE FROM floats WHERE tick <= 2");
+        assertAnswer(local, "SELECT sum(wide) FROM floats", "p: totals");
     }
 
     @Test
@@ -259,7 +284,7 @@ class ProjectionMatchingTest extends ProjectionTestBase {
     @Test
     void advisesAProjectionThatThenServesLargeQueriesWithoutARowLimit() {
         local.execute("""
-                CREATE TABLE large AS SELECT n % 2 AS tenant, n % 3 AS kind, n % 1000 AS weight, n AS serial,
+                CREATE TABLE large AS SELECT CASE n % 2 WHEN 1 THEN 1 ELSE n % 5000 END AS tenant, n % 3 AS kind, n % 1000 AS weight, n AS serial,
                     timestamp '2024-01-01' + n * interval '1 second' AS at
                 FROM generate_series(1, 1000000) n""");
         String rows = " FROM large WHERE tenant = 1 AND at >= '2024-01-02'";

@@ -51,6 +51,7 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "sum(CASE WHEN s.weight > 500 THEN 1 ELSE 0 END), sum(coalesce(s.charge, 1.5)), sum(s.charge * 1.19)",
             "sum(CASE WHEN s.status = 'late' THEN -s.charge ELSE s.charge END), avg(s.weight::bigint * CASE s.status WHEN 'new' THEN -1 ELSE 1 END)",
             "count(*) FILTER (WHERE s.at >= {time}), sum(s.charge) FILTER (WHERE s.at <= {time})",
+            "sum(s.score), avg(s.score) FILTER (WHERE s.status = 'new'), sum(coalesce(s.score, 2)), avg(s.weight::float8)",
             "count(DISTINCT s.status), min(s.status), bool_or(s.status = 'late'), sum(length(s.status)), sum(s.weight::bigint)");
 
     /** Each has the rows {from}, which are those of a window, and of some customers or all. */
@@ -79,6 +80,9 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY s.carrier_id DESC), {measures} FROM {from}",
             "WITH r AS (SELECT * FROM {from}) SELECT status, count(*), (SELECT sum(charge) FROM r WHERE status = 'new') FROM r GROUP BY 1",
             "SELECT DISTINCT s.status FROM {from}",
+            "SELECT s.status, stddev(s.weight), var_pop(s.charge), variance(s.charge) FILTER (WHERE s.status = 'new') FROM {from} GROUP BY 1",
+            "SELECT k.id FROM carriers k WHERE NOT EXISTS (SELECT FROM {from} AND s.carrier_id = k.id AND s.status <> k.mode)",
+            "SELECT k.id FROM carriers k WHERE EXISTS (SELECT FROM {from} AND s.carrier_id = k.id AND s.status = 'late')",
             "SELECT k.id, (SELECT sum(s.charge) FROM {from} AND s.carrier_id = k.id) FROM carriers k");
 
     /** The same, for some customers. */
@@ -146,7 +150,8 @@ class ProjectionQueryTest extends ProjectionTestBase {
         insertRows(local, 3000);
         String options = """
                 INCLUDE (id, score) WITH (groups = 'status; carrier_id, status; upper(city)', measures = 'sum(charge), min(charge),
-                    avg(weight), max(weight), sum(charge) FILTER (WHERE weight > 500), count(*) FILTER (WHERE weight > 500)')""";
+                    avg(weight), max(weight), sum(score), sum(weight * weight), sum(charge::numeric * charge),
+ sum(charge) FILTER (WHERE weight > 500), count(*) FILTER (WHERE weight > 500)')""";
         local.execute("CREATE INDEX by_customer ON shipments USING projection (customer_id, at) " + options);
         local.execute("CREATE INDEX by_time ON shipments USING projection (at) " + options);
     }
@@ -200,9 +205,12 @@ class ProjectionQueryTest extends ProjectionTestBase {
                 session, fillTemplate(choose(ENTRY_QUERIES), "s.at >= {time}", createWindow()), "by_time: entries");
         for (String query : List.of(
                 "SELECT DISTINCT ON (s.customer_id) s.customer_id, s.id FROM {from} AND s.weight > 800 ORDER BY 1, s.at DESC, s.id",
-                "SELECT id FROM (SELECT s.id, rank() OVER (PARTITION BY s.customer_id ORDER BY s.at) AS n FROM {from}) ranked WHERE n = 1")) {
+                "SELECT id FROM (SELECT s.id, rank() OVER (PARTITION BY s.customer_id ORDER BY s.at) AS n FROM {from}) ranked WHERE n = 1",
+                "SELECT id, n FROM (SELECT s.id, row_number() OVER (PARTITION BY s.customer_id ORDER BY s.at DESC, s.id) AS n "
+                        + "FROM {from} AND s.weight > 400) ranked WHERE n <= " + (2 + random.nextInt(90)))) {
             assertAnswer(
                     session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: ordered entries");
+            assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_customer: ordered entries");
         }
         for (String query : ORDERED_QUERIES) {
             assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_time: ordered entries.*");
@@ -241,7 +249,7 @@ class ProjectionQueryTest extends ProjectionTestBase {
     }
 
     private String createWindow() {
-        return switch (random.nextInt(12)) {
+        return switch (random.nextInt(14)) {
             case 0 -> "true";
             case 1 -> "s.at >= now() - (now() - {time})";
             case 2 -> "s.at <= {time}";
@@ -250,6 +258,16 @@ class ProjectionQueryTest extends ProjectionTestBase {
             case 4 -> "s.at >= {time}::date AND s.at < {time}::timestamp + interval '20 days'";
             case 5 -> "({time} IS NULL OR s.at >= {time})";
             case 6 -> "s.at > {time} AND s.at <= {time}";
+            case 7, 8 ->
+                choose(List.of("s.at <@ tstzrange(%s, %s, '%s')", "tstzrange(%s, %s, '%s') @> s.at"))
+                        .formatted(
+                                choose(List.of(
+                                        "NULL",
+                                        "'-infinity'",
+                                        "timestamptz '2024-03-05 07:00+00'",
+                                        "'2024-03-20 12:00+00'")),
+                                choose(List.of("NULL", "'infinity'", "'2024-03-20 12:00+00'", "'2024-04-02 01:00+00'")),
+                                choose(List.of("[]", "[)", "(]", "()")));
             default -> {
                 int firstSecond = random.nextInt(SPAN_SECONDS / 2);
                 yield "s.at >= %s AND s.at < %s"

@@ -95,7 +95,12 @@ final class OperationalViews {
                         .map(TableSnapshot::getDefinition)
                         .flatMap(table -> scans.stream()
                                 .filter(scan -> Objects.equals(scan.get("table_id"), table.id()))
-                                .flatMap(scan -> describeAdvice(table, scan)))
+                                .flatMap(scan -> describeAdvice(
+                                        table,
+                                        scan,
+                                        access.ownsObject(
+                                                access.getDatabase().getRelation(snapshot.getCatalog(), table),
+                                                table.schemaName()))))
                         .toList();
             }
             case "wharf_node_usage" ->
@@ -135,10 +140,18 @@ final class OperationalViews {
                 Map.entry("built_fraction", size.builtFraction()));
     }
 
-    /** Returns no row if a column of {@code scan} was dropped. */
-    private static Stream<Map<String, Object>> describeAdvice(TableDefinition table, Map<String, Object> scan) {
+    /** Returns no row if a column of {@code scan} was dropped, or the index exists. Only an owner sees expressions, which quote queries. */
+    private static Stream<Map<String, Object>> describeAdvice(
+            TableDefinition table, Map<String, Object> scan, boolean isOwner) {
         IndexDefinition index = (IndexDefinition) Objects.requireNonNull(scan.get("index"));
-        if (!Collections.disjoint(index.columnIds(), table.listDroppedColumnIds())) {
+        if (!Collections.disjoint(index.columnIds(), table.listDroppedColumnIds())
+                || (!isOwner && index.streamTexts().findAny().isPresent())) {
+            return Stream.empty();
+        }
+        String definition = new IndexColumns(table, index).formatUnnamedDefinition();
+        if (table.indexes().stream()
+                .anyMatch(other ->
+                        new IndexColumns(table, other).formatUnnamedDefinition().equals(definition))) {
             return Stream.empty();
         }
         Map<String, Object> row = new HashMap<>(scan);
@@ -152,7 +165,7 @@ final class OperationalViews {
                         .map(key -> table.getColumnById(key.columnId()).name())
                         .toList(),
                 "definition",
-                new IndexColumns(table, index).formatUnnamedDefinition()));
+                definition));
         return Stream.of(row);
     }
 

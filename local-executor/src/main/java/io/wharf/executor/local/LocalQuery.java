@@ -8,6 +8,7 @@ import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.QueryProfile;
 import io.wharf.executor.explain.PlanText;
 import io.wharf.executor.local.cache.ColumnCache;
+import io.wharf.executor.local.projection.ProjectionAdvisor;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Operator;
@@ -43,6 +44,7 @@ final class LocalQuery implements PhysicalPlan {
     private final ProjectionAdmission admission;
     private final @Nullable SummaryPlanner summaries;
     private final boolean hasProjectionAggregate;
+    private final ProjectionAdvisor advisor;
 
     /** Throws {@link FallbackException} if {@code plan} has no local form. */
     LocalQuery(Plan plan, Supplier<Planner> plannerFactory, ColumnCache columns, ProjectionAdmission admission) {
@@ -56,6 +58,7 @@ final class LocalQuery implements PhysicalPlan {
         this.columns = columns;
         this.summaries = planner.getSummaries();
         this.hasProjectionAggregate = planner.hasProjectionAggregate();
+        this.advisor = planner.getAdvisor();
     }
 
     @Override
@@ -75,16 +78,19 @@ final class LocalQuery implements PhysicalPlan {
         observer.accept(execution);
         long unmapCount = columns.getUnmapCount();
         try {
-            return CancellationPoints.runCancellable(
+            RowStream rows = CancellationPoints.runCancellable(
                     context.cancellation()::throwIfCancelled,
                     () -> Execution.runWithinMemoryBudget(
                             () -> RowStream.of(List.of(root.execute(execution).getColumns(outputs)))));
+            advisor.recordRun(execution, true);
+            return rows;
         } catch (FallbackException e) {
             // A column that was evicted during the run may find no space again. The next run reads its pages instead.
             if (retriesAfterEviction && !e.isCostLimit() && columns.getUnmapCount() != unmapCount) {
                 return tryExecute(context, false, observer);
             }
             execution.recordFallback(e);
+            advisor.recordRun(execution, false);
             LOGGER.debug("The general executor runs the query: {}", e.getMessage());
         } catch (IllegalStateException | CompletionException e) {
             columns.recoverFromEviction(e, unmapCount);

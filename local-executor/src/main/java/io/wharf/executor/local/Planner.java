@@ -46,6 +46,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -60,6 +61,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles one plan into local operators, pushing each condition down to its table. A node without a local form is delegated to the general executor. Anything else that is unsupported is a {@link FallbackException}. */
@@ -86,6 +88,7 @@ final class Planner {
     private final List<TableAccess> accesses = new ArrayList<>();
     private @Nullable OperatorProfiler profiler;
     private boolean hasProjectionAggregate;
+    private final ProjectionAdvisor advisor;
 
     /** The parts of pushed conditions that read no column. If one fails, it must not matter which rows reach it. */
     private final Set<Expression> pushedConstants = new LinkedHashSet<>();
@@ -97,6 +100,7 @@ final class Planner {
         this.liveSymbols = LiveSymbols.findLiveSymbols(root);
         this.summaries = summaries == null ? null : new SummaryPlanner(summaries, columns, liveSymbols);
         this.exposure = new ExposedSymbols(root);
+        this.advisor = new ProjectionAdvisor(columns);
     }
 
     IdentityHashMap<Plan, Subquery> getSubqueries() {
@@ -106,6 +110,10 @@ final class Planner {
     @Nullable
     SummaryPlanner getSummaries() {
         return summaries;
+    }
+
+    ProjectionAdvisor getAdvisor() {
+        return advisor;
     }
 
     boolean hasProjectionAggregate() {
@@ -309,7 +317,9 @@ final class Planner {
 
     private Operator compileScan(Plan.TableScan scan, List<Expression> conditions) {
         List<Expression> rewritten = SemiJoinPlanner.correlateMemberships(
-                conditions,
+                conditions.stream()
+                        .flatMap(condition -> RangeContainment.expandCondition(scan, condition).stream())
+                        .toList(),
                 others -> TableAccess.createAccess(scan, others, liveSymbols, columns)
                         .hasEqualityCondition());
         rewritten.forEach(this::prepareExpression);
@@ -424,15 +434,19 @@ final class Planner {
     }
 
     private Operator compileLocalAggregate(Plan.Aggregate aggregate, Operator input) {
+        return addProjections(aggregate, input, compileTableAggregate(aggregate, input));
+    }
+
+    private Operator compileTableAggregate(Plan.Aggregate aggregate, Operator input) {
         AggregateOperator scan = new AggregateOperator(aggregate, input);
-        return addProjections(
-                aggregate, input, summaries == null ? scan : summaries.compileAggregate(aggregate, input, scan));
+        return summaries == null ? scan : summaries.compileAggregate(aggregate, input, scan);
     }
 
     private Operator addProjections(Plan.Aggregate aggregate, Operator input, Operator tableAggregate) {
         Operator operator = ProjectionAggregate.compileAggregate(aggregate, input, tableAggregate);
         hasProjectionAggregate |= ProjectionAggregate.mayAvoidScan(operator);
-        return ProjectionAdvisor.addAdvice(aggregate, input, operator, columns);
+        advisor.addAggregate(aggregate, input);
+        return operator;
     }
 
     private Operator compileWindow(Plan.Window window, List<Expression> conditions) {
@@ -443,19 +457,23 @@ final class Planner {
                 commonKeys,
                 conditions,
                 pushed -> window.calls().stream().allMatch(WindowOperator::isSupported)
-                        ? new WindowOperator(
-                                window,
-                                conditions.stream()
-                                                .anyMatch(
-                                                        condition -> WindowOperator.selectsFirstRank(window, condition))
-                                        ? compileFirstRows(
-                                                window.input(),
-                                                pushed,
-                                                window.calls().getFirst().partitionBy(),
-                                                window.calls().getFirst().orderBy(),
-                                                1 + WindowOperator.SORT_COST)
-                                        : compilePlan(window.input(), pushed))
+                        ? new WindowOperator(window, compileWindowInput(window, pushed, conditions))
                         : delegateNode(window, pushed));
+    }
+
+    private Operator compileWindowInput(Plan.Window window, List<Expression> pushed, List<Expression> conditions) {
+        WindowCall call = window.calls().getFirst();
+        return conditions.stream()
+                .flatMap(condition -> Stream.ofNullable(WindowOperator.findMaxRank(window, condition)))
+                .findFirst()
+                .map(maxRank -> compileFirstRows(
+                        window.input(),
+                        pushed,
+                        call.partitionBy(),
+                        call.orderBy(),
+                        maxRank,
+                        1 + WindowOperator.SORT_COST))
+                .orElseGet(() -> compilePlan(window.input(), pushed));
     }
 
     private Operator compileDistinctOn(Plan.DistinctOn distinct, List<Expression> conditions) {
@@ -465,12 +483,18 @@ final class Planner {
                 distinct.keys(),
                 conditions,
                 pushed -> new DistinctOnOperator(
-                        distinct, compileFirstRows(distinct.input(), pushed, distinct.keys(), distinct.orderBy(), 1)));
+                        distinct,
+                        compileFirstRows(distinct.input(), pushed, distinct.keys(), distinct.orderBy(), ONE_ROW, 1)));
     }
 
-    /** Compiles {@code input} for a consumer that needs only the rows that sort first for each value of {@code keys}. */
+    /** Compiles {@code input} for a consumer that needs only the rows up to {@code maxRank} for each value of {@code keys}. */
     private Operator compileFirstRows(
-            Plan input, List<Expression> conditions, List<Symbol> keys, List<SortKey> orderBy, int costPerRow) {
+            Plan input,
+            List<Expression> conditions,
+            List<Symbol> keys,
+            List<SortKey> orderBy,
+            Expression maxRank,
+            int costPerRow) {
         Operator operator = compilePlan(input, conditions);
         SortKey order = orderBy.stream()
                 .filter(key -> !keys.contains(key.symbol()))
@@ -484,16 +508,22 @@ final class Planner {
             return operator;
         }
         ColumnDefinition column = pipeline.findColumn(new Expression.Column(order.symbol()));
-        Plan.Aggregate aggregate = FirstRowSearch.createAggregate(input, keys, order);
-        return column == null
-                ? operator
-                : ProjectionFirstRows.compileSource(
-                        pipeline,
-                        keys,
-                        order,
-                        listLiveOutputs(input),
-                        new FirstRowSearch(
-                                pipeline, column, aggregate, compileLocalAggregate(aggregate, pipeline), costPerRow));
+        if (column == null) {
+            return operator;
+        }
+        List<Symbol> outputs = listLiveOutputs(input);
+        advisor.addFirstRows(pipeline, keys, order.symbol(), outputs);
+        if (WindowOperator.isFirstRank(maxRank)) {
+            Plan.Aggregate aggregate = FirstRowSearch.createAggregate(input, keys, order);
+            operator = new FirstRowSearch(
+                    pipeline,
+                    column,
+                    aggregate,
+                    ProjectionAggregate.compileAggregate(
+                            aggregate, pipeline, compileTableAggregate(aggregate, pipeline)),
+                    costPerRow);
+        }
+        return ProjectionFirstRows.compileSource(pipeline, keys, order, maxRank, outputs, operator);
     }
 
     /** Compiles a node that treats the rows of each value of {@code keys} separately, and pushes conditions on those below it. */
@@ -544,11 +574,14 @@ final class Planner {
                 limit,
                 keys,
                 compilePlan(limit.input() instanceof Plan.Sort sort ? sort.input() : limit.input(), List.of()),
-                (pipeline, search) -> ProjectionTopRows.compileSource(
-                        pipeline,
-                        keys,
-                        listLiveOutputs(limit),
-                        summaries == null ? search : summaries.compileTopRows(pipeline, keys, limit, search)));
+                (pipeline, search) -> {
+                    advisor.addTopRows(pipeline, keys, listLiveOutputs(limit));
+                    return ProjectionTopRows.compileSource(
+                            pipeline,
+                            keys,
+                            listLiveOutputs(limit),
+                            summaries == null ? search : summaries.compileTopRows(pipeline, keys, limit, search));
+                });
     }
 
     private Operator compileSetOperation(Plan.SetOperation set, List<Expression> conditions) {

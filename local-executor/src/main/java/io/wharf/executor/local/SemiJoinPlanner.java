@@ -1,10 +1,12 @@
 package io.wharf.executor.local;
 
 import io.wharf.data.ColumnDefinition;
+import io.wharf.executor.local.operator.AggregateOperator;
 import io.wharf.executor.local.operator.ExistsStep;
 import io.wharf.executor.local.operator.JoinStep;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.Step;
+import io.wharf.executor.local.projection.ProjectionAggregate;
 import io.wharf.executor.local.runtime.Membership;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.sql.plan.ComparisonOperator;
@@ -46,11 +48,29 @@ record SemiJoinPlanner(Planner planner) {
             return Pipeline.appendStep(input, filter);
         }
         boolean negated = condition instanceof Expression.Not;
+        Operator rightRows = planner.compilePlan(right, List.of());
+        // Only the distinct values of the compared columns matter.
+        List<Symbol> compared = conditions.stream()
+                .flatMap(conjunct -> Expressions.getReferencedSymbols(conjunct).stream())
+                .filter(right.outputs()::contains)
+                .distinct()
+                .toList();
+        Plan.Aggregate distinct = new Plan.Aggregate(right, compared, List.of(compared), List.of());
+        boolean readsTotals =
+                AggregateOperator.isSupported(distinct) && ProjectionAggregate.hasTotals(distinct, rightRows);
         JoinStep join = new JoinPlanner(planner)
-                .createJoinStep(outerSymbols, right, planner.compilePlan(right, List.of()), false, conditions);
+                .createJoinStep(
+                        outerSymbols,
+                        readsTotals ? distinct : right,
+                        readsTotals ? planner.compilePlan(distinct, List.of()) : rightRows,
+                        false,
+                        conditions);
+        if (!readsTotals) {
+            planner.getAdvisor().addAggregate(distinct, rightRows);
+        }
         return Pipeline.appendStep(
                 !negated && input instanceof Pipeline outer ? addKeyHint(outer, right, keyPairs) : input,
-                new ExistsStep(filter, join, negated));
+                new ExistsStep(filter, join, negated, readsTotals));
     }
 
     /** Removes the nodes that do not affect whether {@code query} has a row. */

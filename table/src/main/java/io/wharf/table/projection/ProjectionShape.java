@@ -1,6 +1,7 @@
 package io.wharf.table.projection;
 
 import io.wharf.data.SqlType;
+import io.wharf.data.VectorKind;
 import java.util.List;
 
 /**
@@ -16,10 +17,18 @@ public record ProjectionShape(
     public enum MeasureKind {
         /** The number of values that are not NULL. */
         COUNT,
-        /** The exact sum of an integer or numeric column, as a numeric. It is NULL if all values are. */
+        /** The exact sum of an integer or numeric column, as a numeric, or that of a float column, rounded once. It is NULL if all values are, and NaN if totals cannot hold one of the floats. */
         SUM,
         MIN,
-        MAX
+        MAX;
+
+        public SqlType getResultType(SqlType columnType) {
+            return switch (this) {
+                case COUNT -> SqlType.BIGINT;
+                case SUM -> columnType.getVectorKind() == VectorKind.DOUBLE ? SqlType.DOUBLE : SqlType.NUMERIC;
+                case MIN, MAX -> columnType;
+            };
+        }
     }
 
     public record Measure(MeasureKind kind, int columnIndex) {}

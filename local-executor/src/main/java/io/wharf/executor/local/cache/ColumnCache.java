@@ -2,6 +2,7 @@ package io.wharf.executor.local.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.annotations.VisibleForTesting;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.admission.ReadAdmission;
 import io.wharf.common.memory.MemoryPool;
@@ -61,6 +62,8 @@ public final class ColumnCache implements AutoCloseable {
     // When a column of scans, and one of lookups, last could not be written.
     private volatile long lastScanFailureSeconds;
     private volatile long lastLookupFailureSeconds;
+
+    private volatile long minAdvisedRowCount = 1_000_000;
 
     public ColumnCache(DataFileCache files, Settings settings) {
         this.files = files;
@@ -123,6 +126,16 @@ public final class ColumnCache implements AutoCloseable {
 
     void unregisterFile(String objectKey, TableCache table) {
         tablesByObjectKey.remove(objectKey, table);
+    }
+
+    /** Returns the size from which a table gets advice on projections. */
+    public long getMinAdvisedRowCount() {
+        return minAdvisedRowCount;
+    }
+
+    @VisibleForTesting
+    public void setMinAdvisedRowCount(long rowCount) {
+        minAdvisedRowCount = rowCount;
     }
 
     /** Returns the rows of {@link UnindexedScans#describeScans} for all tables. */

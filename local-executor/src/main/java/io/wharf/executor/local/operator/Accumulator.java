@@ -46,19 +46,21 @@ abstract class Accumulator {
                             ? () -> new LongSum(argumentType, resultType, average)
                             : () -> new DecimalSum(average);
                 }
-                yield resultType.kind() == TypeKind.DOUBLE ? () -> new DoubleSum(average) : null;
+                yield resultType.kind() == TypeKind.DOUBLE ? () -> new DoubleSum(average) : findFloatFactory(function);
             }
             default -> {
                 Supplier<Sketch> sketchFactory = SketchAggregates.findFactory(function);
                 if (sketchFactory != null) {
                     yield () -> new SketchAccumulator(sketchFactory);
                 }
-                FloatAggregate aggregate = FloatAggregates.findAggregate(function);
-                yield aggregate != null && aggregate.getArgumentCount() == 1
-                        ? () -> new FloatAccumulator(aggregate)
-                        : null;
+                yield findFloatFactory(function);
             }
         };
+    }
+
+    private static @Nullable Supplier<Accumulator> findFloatFactory(AggregateFunction function) {
+        FloatAggregate aggregate = FloatAggregates.findAggregate(function);
+        return aggregate != null && aggregate.getArgumentCount() == 1 ? () -> new FloatAccumulator(aggregate) : null;
     }
 
     final void reserveGroups(int groupCount) {

@@ -1,7 +1,7 @@
 package io.wharf.executor.local.operator;
 
 import io.wharf.data.SqlType;
-import io.wharf.data.TypeKind;
+import io.wharf.data.VectorKind;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
@@ -57,7 +57,7 @@ public final class AggregateOperator implements Operator {
                 call.arguments().stream().allMatch(argument -> Vectors.isComparable(argument.type()));
         // The rounding of a floating-point sum depends on its order.
         boolean dependsOnOrder =
-                !call.orderBy().isEmpty() && call.symbol().type().kind() == TypeKind.DOUBLE;
+                !call.orderBy().isEmpty() && call.symbol().type().getVectorKind() == VectorKind.DOUBLE;
         return Accumulator.findFactory(call.function()) != null
                 ? hasComparableArguments && !dependsOnOrder
                 : (PercentileCall.isSupported(call) || Finishers.findFinisher(call.function()) != null)

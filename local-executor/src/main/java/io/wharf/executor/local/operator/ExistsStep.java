@@ -15,14 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filter runs the subquery for each row, and stops at its first match
  * @param join reads all matches of all rows at once
+ * @param readsTotals whether {@code join} reads one row for each key, from the totals of a projection
  */
-public record ExistsStep(Step.Filter filter, JoinStep join, boolean negated) implements Step {
+public record ExistsStep(Step.Filter filter, JoinStep join, boolean negated, boolean readsTotals) implements Step {
     /** Few rows may have many matches each, as the rows of a dimension table do. */
     private static final int MAX_ROW_BY_ROW_COUNT = 200;
 
     @Override
     public Rows transformRows(Rows rows, Execution execution) {
-        if (rows.getRowCount() <= (searchesProjection() ? JoinStep.MAX_LOOKUP_KEY_COUNT : MAX_ROW_BY_ROW_COUNT)) {
+        if (!readsTotals
+                && rows.getRowCount()
+                        <= (searchesProjection() ? JoinStep.MAX_LOOKUP_KEY_COUNT : MAX_ROW_BY_ROW_COUNT)) {
             return filter.transformRows(rows, execution);
         }
         BitSet matched = join.findMatchedRows(rows, execution);

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Window functions. The rows come out in the order of the last distinct window. */
 public record WindowOperator(Plan.Window plan, Operator input) implements Operator {
@@ -67,16 +68,27 @@ public record WindowOperator(Plan.Window plan, Operator input) implements Operat
                         .allMatch(key -> Vectors.isComparable(key.symbol().type()));
     }
 
-    /** Returns whether the only call of {@code window} is a rank, of which {@code condition} accepts no value above 1. */
-    public static boolean selectsFirstRank(Plan.Window window, Expression condition) {
+    /** Returns a constant or parameter that is at least the rank of each row that satisfies {@code condition}, or null. */
+    public static @Nullable Expression findMaxRank(Plan.Window window, Expression condition) {
         WindowCall call = window.calls().getFirst();
-        return window.calls().size() == 1
-                && Set.of("row_number", "rank", "dense_rank")
-                        .contains(call.function().name())
-                && condition instanceof Expression.Comparison(var operator, Expression.Column rank, Expression bound)
-                && (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.LESS_OR_EQUAL)
-                && rank.symbol().equals(call.symbol())
-                && LosslessCasts.stripCasts(bound) instanceof Expression.Constant(var _, Long maxRank)
-                && maxRank == 1;
+        if (window.calls().size() > 1
+                || !(condition instanceof Expression.Comparison(var operator, Expression.Column rank, Expression bound))
+                || !Set.of(ComparisonOperator.EQUAL, ComparisonOperator.LESS_OR_EQUAL, ComparisonOperator.LESS)
+                        .contains(operator)
+                || !rank.symbol().equals(call.symbol())) {
+            return null;
+        }
+        Expression maxRank = LosslessCasts.stripCasts(bound);
+        boolean boundsRowCount = switch (call.function().name()) {
+            case "row_number", "rank" ->
+                maxRank instanceof Expression.Constant || maxRank instanceof Expression.Parameter;
+            case "dense_rank" -> isFirstRank(maxRank);
+            default -> false;
+        };
+        return boundsRowCount && Vectors.isInteger(maxRank.type()) ? maxRank : null;
+    }
+
+    public static boolean isFirstRank(Expression rank) {
+        return rank instanceof Expression.Constant(var _, Long value) && value == 1;
     }
 }

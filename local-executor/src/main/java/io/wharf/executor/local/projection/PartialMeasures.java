@@ -1,14 +1,18 @@
 package io.wharf.executor.local.projection;
 
+import com.google.common.collect.Lists;
 import io.wharf.data.CastContext;
 import io.wharf.data.ProjectionColumns;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
+import io.wharf.data.VectorKind;
+import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.function.FunctionCatalog;
 import io.wharf.sql.plan.ComparisonOperator;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LosslessCasts;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.projection.ProjectionShape.Measure;
 import io.wharf.table.projection.ProjectionShape.MeasureKind;
@@ -16,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * that total's groups, row count and stored measures.
  */
 final class PartialMeasures {
+    private static final Set<String> DISPERSION_FUNCTIONS =
+            Set.of("variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop");
     private static final Expression ZERO = new Expression.Constant(SqlType.BIGINT, 0L);
 
     private final EntryPipeline pipeline;
@@ -71,11 +78,7 @@ final class PartialMeasures {
         return isUniform(value) ? value : null;
     }
 
-    static SqlType getResultType(MeasureKind kind, SqlType valueType) {
-        return kind == MeasureKind.COUNT ? SqlType.BIGINT : kind == MeasureKind.SUM ? SqlType.NUMERIC : valueType;
-    }
-
-    /** Returns {@code kind} of the inlined {@code value}, with the type {@link #getResultType}, or null if the totals do not determine it. */
+    /** Returns {@code kind} of the inlined {@code value}, with the type {@link MeasureKind#getResultType}, or null if the totals do not determine it. */
     @Nullable
     Expression deriveMeasure(MeasureKind kind, Expression value) {
         if (kind == MeasureKind.COUNT && pipeline.isNotNull(value)) {
@@ -95,9 +98,9 @@ final class PartialMeasures {
         }
         return switch (value) {
             case Expression.Cast cast
-            when LosslessCasts.isLossless(cast) -> {
+            when LosslessCasts.isLossless(cast) || !removeFloatCast(cast).equals(cast) -> {
                 Expression measure = deriveMeasure(kind, cast.operand());
-                yield measure == null ? null : castValue(measure, getResultType(kind, value.type()));
+                yield measure == null ? null : castValue(measure, kind.getResultType(value.type()));
             }
             case Expression.Case choice -> {
                 Expression measure = deriveByBranch(kind, choice);
@@ -147,7 +150,7 @@ final class PartialMeasures {
             if (measure.kind() == kind
                     && measure.columnIndex() < values.size()
                     && isSameValue(kind, value, values.get(measure.columnIndex()))) {
-                return castValue(readMeasure(measure), getResultType(kind, value.type()));
+                return castValue(readMeasure(measure), kind.getResultType(value.type()));
             }
         }
         return null;
@@ -155,6 +158,14 @@ final class PartialMeasures {
 
     /** The binder gives a CASE of one branch another type than its branch has, and a count ignores which value that is. */
     private boolean isSameValue(MeasureKind kind, Expression value, Expression stored) {
+        if (isProduct(value)
+                && isProduct(stored)
+                && value.type().kind() == TypeKind.NUMERIC
+                && isExactNumber(stored.type())
+                && listFactors(value).equals(listFactors(stored))) {
+            // If the stored product overflows a narrower type, its entry has the failure flag.
+            return true;
+        }
         Expression.When when = findSoleBranch(value);
         Expression.When storedWhen = findSoleBranch(stored);
         if (when == null || storedWhen == null) {
@@ -165,6 +176,14 @@ final class PartialMeasures {
         return ((kind == MeasureKind.COUNT && pipeline.isNotNull(result) && pipeline.isNotNull(storedResult))
                         || result.equals(storedResult))
                 && pipeline.tryMatch(when.condition(), storedWhen.condition());
+    }
+
+    private static boolean isProduct(Expression value) {
+        return value instanceof Expression.Call call && call.function().name().equals("*");
+    }
+
+    private static List<Expression> listFactors(Expression product) {
+        return Lists.transform(Expressions.getOperands(product), LosslessCasts::stripCasts);
     }
 
     /** Returns null unless {@code value} is a CASE with one branch, and otherwise NULL. */
@@ -178,8 +197,8 @@ final class PartialMeasures {
     }
 
     Expression readMeasure(Measure measure) {
-        SqlType type = getResultType(
-                measure.kind(), pipeline.getScan().getShape().columnTypes().get(measure.columnIndex()));
+        SqlType type = measure.kind()
+                .getResultType(pipeline.getScan().getShape().columnTypes().get(measure.columnIndex()));
         return new Expression.Column(symbolsByMeasure.computeIfAbsent(measure, _ -> new Symbol(symbolIds.get(), type)));
     }
 
@@ -187,7 +206,7 @@ final class PartialMeasures {
     static Expression repeatValue(MeasureKind kind, Expression value, Expression count) {
         return switch (kind) {
             case COUNT -> Expressions.createCase(new Expression.IsNull(value), ZERO, count);
-            case SUM -> applyOperator("*", SqlType.NUMERIC, value, count);
+            case SUM -> applyOperator("*", kind.getResultType(value.type()), value, count);
             case MIN, MAX -> value;
         };
     }
@@ -244,7 +263,25 @@ final class PartialMeasures {
     }
 
     private static boolean isExactNumber(SqlType type) {
-        return ProjectionColumns.supportsMeasure("sum", type);
+        return Vectors.isInteger(type) || type.kind() == TypeKind.NUMERIC;
+    }
+
+    /** Returns the operand of a cast to {@code double precision} that keeps the order and cannot fail, or else {@code value}. */
+    static Expression removeFloatCast(Expression value) {
+        return value instanceof Expression.Cast(SqlType type, Expression operand, var _)
+                        && type.equals(SqlType.DOUBLE)
+                        && (operand.type().equals(SqlType.REAL)
+                                || (isExactNumber(operand.type())
+                                        && operand.type().getVectorKind() == VectorKind.LONG))
+                ? operand
+                : value;
+    }
+
+    /** Returns whether {@code call} is a variance or standard deviation that follows from a count, a sum and a sum of squares. */
+    static boolean isExactDispersion(Plan.AggregateCall call) {
+        return DISPERSION_FUNCTIONS.contains(call.function().name())
+                && !call.distinct()
+                && call.function().resultType().kind() == TypeKind.NUMERIC;
     }
 
     /** Returns whether {@code value} comes from a narrower type than the integer {@code resultType}, so that its negation fits that. */

@@ -49,9 +49,7 @@ public final class ProjectionAggregate implements Operator {
         this.scans = input.access().getProjections();
         this.tableAggregate = tableAggregate;
         this.aggregate = new GroupingSets(plan);
-        List<Symbol> inputs = Stream.concat(
-                        plan.keys().stream(), plan.calls().stream().flatMap(TotalsPlan::streamInputs))
-                .toList();
+        List<Symbol> inputs = listInputs(plan);
         for (ProjectionScan scan : scans.listScans()) {
             boolean hasTotals = totalsPlans.addAll(TotalsPlan.compilePlans(plan, input, null, scan));
             entryTotalsPlans.addAll(TotalsPlan.compileEntryPlans(plan, input, scan));
@@ -63,6 +61,20 @@ public final class ProjectionAggregate implements Operator {
                                         Objects.requireNonNull(EntryPlan.findMissingColumn(input, scan, inputs))));
             }
         }
+    }
+
+    static List<Symbol> listInputs(Plan.Aggregate plan) {
+        return Stream.concat(plan.keys().stream(), plan.calls().stream().flatMap(TotalsPlan::streamInputs))
+                .toList();
+    }
+
+    /** Returns whether a projection without a predicate has the totals of {@code plan}, whose input is {@code input}. */
+    public static boolean hasTotals(Plan.Aggregate plan, Operator input) {
+        return input instanceof Pipeline pipeline
+                && pipeline.access().getProjections().listScans().stream()
+                        .anyMatch(scan -> !scan.isPartial()
+                                && !TotalsPlan.compilePlans(plan, pipeline, null, scan)
+                                        .isEmpty());
     }
 
     /** Returns an operator for {@code plan}, whose input is {@code input}, that runs {@code tableAggregate} if no projection serves it. */

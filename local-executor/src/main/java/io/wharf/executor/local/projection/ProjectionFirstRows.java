@@ -5,10 +5,12 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.operator.Pipeline;
+import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.Operator;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.ProjectionScan;
+import io.wharf.executor.local.scan.ProjectionScans;
 import io.wharf.executor.local.scan.ProjectionSelection;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Expression;
@@ -18,31 +20,43 @@ import io.wharf.table.projection.ProjectionReader.TimeOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Yields rows of {@code input} that include those that sort first in each group, as for {@code DISTINCT ON}. The groups are prefixes of a
+ * Yields rows of {@code input} that include those up to a rank in each group, as for {@code DISTINCT ON}. The groups are prefixes of a
  * projection and {@code order} is its time, so it reads one end of each prefix.
  */
 public final class ProjectionFirstRows implements Operator {
     /** Each prefix takes its own round trips. */
-    private static final int MAX_PREFIX_COUNT = 1000;
+    private static final int MAX_PREFIX_COUNT = 10_000;
 
     private final Pipeline input;
     private final SortKey order;
+    private final Expression maxRank;
     private final List<EntryPlan> plans;
     private final Operator tableRows;
 
-    private ProjectionFirstRows(Pipeline input, SortKey order, List<EntryPlan> plans, Operator tableRows) {
+    /** Whether a run has listed the prefixes in vain. */
+    private volatile boolean hasTooManyPrefixes;
+
+    private ProjectionFirstRows(
+            Pipeline input, SortKey order, Expression maxRank, List<EntryPlan> plans, Operator tableRows) {
         this.input = input;
         this.order = order;
+        this.maxRank = maxRank;
         this.plans = plans;
         this.tableRows = tableRows;
     }
 
     /** Returns {@code tableRows} unless a projection has {@code outputs}, with {@code keys} in its prefix and the time {@code order}. */
     public static Operator compileSource(
-            Pipeline input, List<Symbol> keys, SortKey order, List<Symbol> outputs, Operator tableRows) {
+            Pipeline input,
+            List<Symbol> keys,
+            SortKey order,
+            Expression maxRank,
+            List<Symbol> outputs,
+            Operator tableRows) {
         List<EntryPlan> plans = new ArrayList<>();
         for (ProjectionScan scan : input.access().getProjections().listScans()) {
             List<@Nullable ColumnDefinition> prefix = new ArrayList<>();
@@ -57,25 +71,22 @@ public final class ProjectionFirstRows implements Operator {
                 plans.addAll(EntryPlan.compilePlans(input, scan, outputs));
             }
         }
-        return plans.isEmpty() ? tableRows : new ProjectionFirstRows(input, order, plans, tableRows);
+        return plans.isEmpty() ? tableRows : new ProjectionFirstRows(input, order, maxRank, plans, tableRows);
     }
 
     @Override
     public Rows execute(Execution execution) {
-        ProjectionSelection selection = input.access()
-                .getProjections()
-                .bindScans(_ -> true, null, execution)
-                .chooseOrderedEntries(candidate -> candidate.getBoundColumnCount() > 0
-                        && candidate.prefixes().rowCount() <= MAX_PREFIX_COUNT
-                        && (!candidate.includesNullTimes() || order.nullsFirst() == order.descending())
-                        && EntryPlan.findPlan(plans, candidate, execution) != null);
-        if (selection == null) {
+        ProjectionSelection selection = chooseSelection(execution);
+        if (selection == null
+                || !(Evaluator.evaluateScalar(maxRank, execution) instanceof Long rank)
+                || rank > Integer.MAX_VALUE / 2) {
             return tableRows.execute(execution);
         }
         EntryPlan plan = Objects.requireNonNull(EntryPlan.findPlan(plans, selection, execution));
         List<RowBatch> batches = new ArrayList<>();
         for (int prefixIndex = 0; prefixIndex < selection.prefixes().rowCount(); prefixIndex++) {
-            if (!tryAddFirstEntries(plan, selection.selectPrefix(prefixIndex), batches, execution)) {
+            if (!tryAddFirstEntries(
+                    plan, selection.selectPrefix(prefixIndex), (int) Math.max(1, rank), batches, execution)) {
                 return tableRows.execute(execution);
             }
         }
@@ -86,27 +97,52 @@ public final class ProjectionFirstRows implements Operator {
         return plan.applySteps(Rows.of(plan.getSymbols(), entries), execution);
     }
 
-    /** Adds the batches from the first that yields a row, until one ends with another time than that row has. */
+    /** Returns a selection with few whole prefixes, or null. Totals list the prefixes that the conditions do not. */
+    private @Nullable ProjectionSelection chooseSelection(Execution execution) {
+        ProjectionScans.Binding binding = input.access().getProjections().bindScans(_ -> true, null, execution);
+        Predicate<ProjectionSelection> isCandidate =
+                candidate -> candidate.scan().getShape().prefixColumnCount() > 0
+                        && (!candidate.includesNullTimes() || order.nullsFirst() == order.descending())
+                        && EntryPlan.findPlan(plans, candidate, execution) != null;
+        ProjectionSelection selection = binding.chooseOrderedEntries(isCandidate);
+        if (selection == null && !hasTooManyPrefixes) {
+            selection = binding.choosePartialPrefix(isCandidate);
+            selection = selection == null ? null : selection.completePrefixes(execution);
+            hasTooManyPrefixes = selection != null && selection.prefixes().rowCount() > MAX_PREFIX_COUNT;
+        }
+        return selection == null || selection.prefixes().rowCount() > MAX_PREFIX_COUNT ? null : selection;
+    }
+
+    /** Adds the batches that yield a row, until one ends with another time than the row of rank {@code rowCount} has. */
     private boolean tryAddFirstEntries(
-            EntryPlan plan, ProjectionSelection selection, List<RowBatch> batches, Execution execution) {
+            EntryPlan plan, ProjectionSelection selection, int rowCount, List<RowBatch> batches, Execution execution) {
         ProjectionScan scan = selection.scan();
         Symbol time = scan.getSymbols().get(scan.getShape().getTimeColumnIndex());
         List<ColumnVector> matchingTimes = new ArrayList<>(1);
+        int[] missingRowCount = {rowCount};
         return plan.tryReadEntries(
-                selection, order.descending() ? TimeOrder.DESCENDING : TimeOrder.ASCENDING, 2, execution, batch -> {
+                selection,
+                order.descending() ? TimeOrder.DESCENDING : TimeOrder.ASCENDING,
+                rowCount + 1,
+                execution,
+                batch -> {
                     Rows entries = Rows.of(plan.getSymbols(), batch);
                     if (matchingTimes.isEmpty()) {
                         Rows rows = plan.applySteps(entries, execution);
                         if (rows.getRowCount() == 0) {
                             return true;
                         }
-                        matchingTimes.add(rows.getColumn(time));
+                        if (rows.getRowCount() >= missingRowCount[0]) {
+                            matchingTimes.add(rows.getColumn(time).gather(new int[] {missingRowCount[0] - 1}, 1));
+                        }
+                        missingRowCount[0] -= rows.getRowCount();
                     }
                     // Without a value count, the charge outlasts the step.
                     AllocationBudget.chargeBytes(batch.getSizeBytes(), 0);
                     batches.add(entries.getColumns(plan.getSymbols()));
-                    return Vectors.areNotDistinct(
-                            matchingTimes.getFirst(), 0, entries.getColumn(time), batch.rowCount() - 1);
+                    return matchingTimes.isEmpty()
+                            || Vectors.areNotDistinct(
+                                    matchingTimes.getFirst(), 0, entries.getColumn(time), batch.rowCount() - 1);
                 });
     }
 }

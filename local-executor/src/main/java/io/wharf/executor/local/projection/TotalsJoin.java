@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A join whose right side scans a table with projections, such as that of a list of days or carriers to their rows, and the steps after it. */
+/** A join whose right side scans a table, such as that of a list of days or carriers to their rows, and the steps after it. */
 record TotalsJoin(Operator left, JoinStep join, List<Step> laterSteps) {
     /** Returns such joins among the steps that compute {@code input}. */
     static List<TotalsJoin> listJoins(Operator input) {
@@ -26,9 +26,7 @@ record TotalsJoin(Operator left, JoinStep join, List<Step> laterSteps) {
         for (StepOperator last = splitLastStep(input);
                 last != null && !last.step().isVolatile();
                 last = splitLastStep(last.input())) {
-            if (last.step() instanceof JoinStep join
-                    && join.getRight() instanceof Pipeline right
-                    && !right.access().getProjections().listScans().isEmpty()) {
+            if (last.step() instanceof JoinStep join && join.getRight() instanceof Pipeline) {
                 joins.add(new TotalsJoin(last.input(), join, List.copyOf(laterSteps)));
             }
             laterSteps.addFirst(last.step());

@@ -5,6 +5,7 @@ import io.wharf.data.ProjectionColumns;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.data.VectorKind;
+import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.operator.PercentileCall;
@@ -17,6 +18,9 @@ import io.wharf.executor.local.scan.ProjectionScans;
 import io.wharf.executor.local.scan.ProjectionSelection;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.function.AggregateFunction;
+import io.wharf.sql.function.FunctionCatalog;
+import io.wharf.sql.function.ScalarFunction;
+import io.wharf.sql.function.Volatility;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -213,6 +217,9 @@ final class TotalsPlan {
         } else if (failureMeasureIndex >= 0 && batches.stream().anyMatch(this::hasFailure)) {
             scan.recordRefusal(EntryPlan.FAILURE_REASON, execution);
             return null;
+        } else if (batches.stream().anyMatch(this::lacksFloatSum)) {
+            scan.recordRefusal("a selected row has a float that its totals cannot sum", execution);
+            return null;
         }
         RowBatch totals = batches.size() == 1
                 ? Vectors.convertExactly(batches.getFirst(), types)
@@ -239,6 +246,17 @@ final class TotalsPlan {
         return execution.runWithAllowance(
                 Math.min(MAX_PAIR_COUNT, (long) leftRows.getRowCount() * totals.getRowCount()),
                 () -> Step.applySteps(join.laterSteps(), join.join().joinRows(leftRows, totals, execution), execution));
+    }
+
+    private boolean lacksFloatSum(RowBatch totals) {
+        for (int index = 0; index < measures.size(); index++) {
+            if (measures.get(index).kind() == MeasureKind.SUM
+                    && totals.getColumn(symbols.size() - measures.size() + index) instanceof DoubleVector sums
+                    && Arrays.stream(sums.getValues(), 0, sums.size()).anyMatch(Double::isNaN)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean hasFailure(RowBatch totals) {
@@ -322,6 +340,9 @@ final class TotalsPlan {
                 calls.add(PercentileCall.addWeight(call, partials.getRowCount()));
                 return true;
             }
+            if (PartialMeasures.isExactDispersion(call)) {
+                return tryAddDispersion(call);
+            }
             String measureName = switch (name) {
                 case "avg" -> "sum";
                 case "bool_and", "every" -> "min";
@@ -339,13 +360,42 @@ final class TotalsPlan {
             if (result != null && name.equals("avg")) {
                 // A sum without values is NULL, so its count of 0 is no divisor.
                 Expression count = combineMeasure(MeasureKind.COUNT, value, call);
-                result = count == null ? null : PartialMeasures.applyOperator("/", SqlType.NUMERIC, result, count);
+                result = count == null ? null : PartialMeasures.applyOperator("/", result.type(), result, count);
             }
             if (result != null) {
                 results.add(new Plan.Assignment(
                         call.symbol(), convertResult(result, call.symbol().type())));
             }
             return result != null;
+        }
+
+        private boolean tryAddDispersion(Plan.AggregateCall call) {
+            Expression value = inlineArgument(call);
+            Expression count = pipeline.getJoin() == null ? combineMeasure(MeasureKind.COUNT, value, call) : null;
+            Expression sum = combineMeasure(MeasureKind.SUM, value, call);
+            Expression sumOfSquares = combineMeasure(
+                    MeasureKind.SUM, PartialMeasures.applyOperator("*", SqlType.NUMERIC, value, value), call);
+            if (count == null || sum == null || sumOfSquares == null) {
+                return false;
+            }
+            // The form for integers takes these three parts, of any scale.
+            ScalarFunction finisher = FunctionCatalog.getAggregateForm(
+                            FunctionCatalog.resolveAggregate(call.function().name(), List.of(SqlType.INTEGER)))
+                    .finisher();
+            List<Expression> parts = List.of(count, sum, sumOfSquares);
+            results.add(new Plan.Assignment(
+                    call.symbol(),
+                    new Expression.Call(
+                            new ScalarFunction(
+                                    finisher.name(),
+                                    parts.stream().map(Expression::type).toList(),
+                                    call.symbol().type(),
+                                    Volatility.IMMUTABLE,
+                                    true,
+                                    null,
+                                    finisher.implementation()),
+                            parts)));
+            return true;
         }
 
         /** A left row without a match counts once, with NULLs for the table. {@code filter} is one that {@code partial} includes. */

@@ -30,6 +30,7 @@ public final class Execution {
     private static final class Budget {
         long remainingRowCount = BASE_ROW_BUDGET;
         long chargedRowCount;
+        long projectionWork;
         long rowsSinceYield;
         boolean isFixed;
         boolean yields = true;
@@ -166,10 +167,15 @@ public final class Execution {
 
     /** See {@link ProjectionAdmission.Run#addWork}. */
     public void addProjectionWork(long entryCount) {
+        budget.projectionWork += entryCount;
         context.cancellation().throwIfCancelled();
         if (budget.projectionReads != null) {
             budget.projectionReads.addWork(entryCount);
         }
+    }
+
+    public long getProjectionWork() {
+        return budget.projectionWork;
     }
 
     /** Makes the run record in {@code notes} how it uses projections. */

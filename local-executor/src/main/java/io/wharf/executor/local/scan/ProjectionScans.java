@@ -148,6 +148,18 @@ public final class ProjectionScans {
             return null;
         }
 
+        /** Like {@link #chooseOrderedEntries}, for a selection that lacks the values of a prefix column. */
+        public @Nullable ProjectionSelection choosePartialPrefix(Predicate<ProjectionSelection> isCandidate) {
+            // The entries of another projection's prefix are probably fewer.
+            return selections.stream()
+                    .filter(selection -> selection.getBoundColumnCount()
+                                    >= selections.getFirst().getBoundColumnCount()
+                            && isCandidate.test(selection)
+                            && !hasBetterIndex(selection))
+                    .findFirst()
+                    .orElse(null);
+        }
+
         /**
          * Returns the selection with the fewest rows of those that {@code isCandidate} accepts. Returns null if the table is the better
          * source, or if the selection has over {@code maxRowCount} rows.

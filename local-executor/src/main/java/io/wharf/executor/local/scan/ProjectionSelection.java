@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import com.google.common.collect.Lists;
 import io.wharf.common.AllocationBudget;
 import io.wharf.common.CancellationPoints;
 import io.wharf.data.TypeKind;
@@ -9,12 +10,14 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Subquery;
+import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.table.projection.ProjectionReader;
 import io.wharf.table.projection.ProjectionShape;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +64,18 @@ public record ProjectionSelection(
     public ProjectionSelection selectPrefix(int prefixIndex) {
         return new ProjectionSelection(
                 scan, reader, prefixes.gather(new int[] {prefixIndex}, 1), minimumTime, maximumTime, includesNullTimes);
+    }
+
+    /** Returns the same entries, with the values of all prefix columns. */
+    public ProjectionSelection completePrefixes(Execution execution) {
+        List<Integer> prefixColumns =
+                IntStream.range(0, scan.getShape().prefixColumnCount()).boxed().toList();
+        GroupTable values = new GroupTable(scan.getShape().columnTypes().subList(0, prefixColumns.size()));
+        if (!isEmpty()) {
+            RowBatch totals = readTotals(new long[] {minimumTime}, prefixColumns, List.of(), execution);
+            values.addGroups(totals.selectColumns(Lists.transform(prefixColumns, column -> column + 1)));
+        }
+        return new ProjectionSelection(scan, reader, values.getKeys(), minimumTime, maximumTime, includesNullTimes);
     }
 
     /** Returns the exact number of rows, from stored totals. */

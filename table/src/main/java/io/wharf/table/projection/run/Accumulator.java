@@ -111,10 +111,13 @@ interface Accumulator {
             // The slot of a NULL holds zero.
             long[] values = ((LongVector) column).getValues();
             for (int index = 0; index < count; index++) {
-                int row = rows[index];
-                long low = values[row] * counts[row];
-                addSum(groups[index], low, Math.multiplyHigh(values[row], counts[row]) - (low >> 63));
+                addProduct(groups[index], values[rows[index]], counts[rows[index]]);
             }
+        }
+
+        void addProduct(int group, long value, long count) {
+            long low = value * count;
+            addSum(group, low, Math.multiplyHigh(value, count) - (low >> 63));
         }
 
         @Override

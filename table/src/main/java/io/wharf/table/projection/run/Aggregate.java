@@ -3,6 +3,7 @@ package io.wharf.table.projection.run;
 import io.wharf.data.SqlType;
 import io.wharf.data.VectorKind;
 import io.wharf.table.projection.ProjectionShape.Measure;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +30,7 @@ record Aggregate(Kind kind, int columnIndex) {
                 case MAX -> aggregates.add(new Aggregate(Kind.MAX, index));
                 case SUM -> {
                     aggregates.add(new Aggregate(Kind.SUM, index));
-                    if (columnTypes.get(index).getVectorKind() != VectorKind.LONG) {
+                    if (columnTypes.get(index).getVectorKind() == VectorKind.OBJECT) {
                         aggregates.add(new Aggregate(Kind.MAX_SCALE, index));
                     }
                 }
@@ -47,9 +48,11 @@ record Aggregate(Kind kind, int columnIndex) {
         return switch (kind) {
             case NULL_COUNT -> List.of(SqlType.BIGINT);
             case SUM ->
-                columnType.getVectorKind() == VectorKind.LONG
-                        ? List.of(SqlType.BIGINT, SqlType.BIGINT)
-                        : List.of(SqlType.NUMERIC);
+                switch (columnType.getVectorKind()) {
+                    case LONG -> List.of(SqlType.BIGINT, SqlType.BIGINT);
+                    case DOUBLE -> Collections.nCopies(FloatSum.STATE_COUNT, SqlType.BIGINT);
+                    default -> List.of(SqlType.NUMERIC);
+                };
             case MIN, MAX -> List.of(columnType, SqlType.BIGINT);
             case MAX_SCALE -> List.of(SqlType.BIGINT, SqlType.BIGINT);
         };
@@ -59,7 +62,12 @@ record Aggregate(Kind kind, int columnIndex) {
         boolean isLong = columnType.getVectorKind() == VectorKind.LONG;
         return switch (kind) {
             case NULL_COUNT -> new Accumulator.NullCount();
-            case SUM -> isLong ? new Accumulator.LongSum(columnType) : new Accumulator.DecimalSum();
+            case SUM ->
+                switch (columnType.getVectorKind()) {
+                    case LONG -> new Accumulator.LongSum(columnType);
+                    case DOUBLE -> new FloatSum();
+                    default -> new Accumulator.DecimalSum();
+                };
             case MIN, MAX ->
                 isLong
                         ? new Extreme.OfLongs(columnType, kind == Kind.MAX)

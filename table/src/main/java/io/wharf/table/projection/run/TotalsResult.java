@@ -9,7 +9,6 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.VectorBuilder;
 import io.wharf.table.projection.ProjectionReader;
 import io.wharf.table.projection.ProjectionShape.Measure;
-import io.wharf.table.projection.ProjectionShape.MeasureKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -38,7 +37,7 @@ final class TotalsResult {
         columns.add(Entries.createVector(rowCounts, groups.length));
         for (Measure measure : measures) {
             SqlType columnType = layout.getTypes().get(measure.columnIndex());
-            VectorBuilder values = new VectorBuilder(getResultType(measure.kind(), columnType), groups.length);
+            VectorBuilder values = new VectorBuilder(measure.kind().getResultType(columnType), groups.length);
             IntFunction<@Nullable Object> function = createFunction(totals, measure, columnType);
             for (int group : groups) {
                 values.appendValue(function.apply(group));
@@ -46,14 +45,6 @@ final class TotalsResult {
             columns.add(values.build());
         }
         return new RowBatch(columns, groups.length);
-    }
-
-    private static SqlType getResultType(MeasureKind kind, SqlType columnType) {
-        return switch (kind) {
-            case COUNT -> SqlType.BIGINT;
-            case SUM -> SqlType.NUMERIC;
-            case MIN, MAX -> columnType;
-        };
     }
 
     private static IntFunction<@Nullable Object> createFunction(Totals totals, Measure measure, SqlType columnType) {
@@ -64,6 +55,9 @@ final class TotalsResult {
             case MIN -> ((Extreme) totals.getAccumulator(Aggregate.Kind.MIN, column))::getValue;
             case MAX -> ((Extreme) totals.getAccumulator(Aggregate.Kind.MAX, column))::getValue;
             case SUM -> {
+                if (totals.getAccumulator(Aggregate.Kind.SUM, column) instanceof FloatSum floats) {
+                    yield group -> totals.getRowCount(group) == nulls.getNullCount(group) ? null : floats.getSum(group);
+                }
                 Accumulator.Sum sums = (Accumulator.Sum) totals.getAccumulator(Aggregate.Kind.SUM, column);
                 Extreme scales = columnType.getVectorKind() == VectorKind.LONG
                         ? null
