@@ -7,6 +7,8 @@ public enum FormatFeature {
 
     DELETE_RUNS(7, "storing deleted row ids outside checkpoints"),
 
+    ROW_RETENTION(7, "a retention period of a table"),
+
     ROW_SLOTS(7, "row slots and paged key indexes"),
 
     MERGE_SHARES(7, "dividing a merge among nodes"),

@@ -31,7 +31,8 @@ public record TableDefinition(
         List<IndexDefinition> indexes,
         Map<Integer, String> comments,
         List<ForeignKey> foreignKeys,
-        @Nullable TableVariant variant)
+        @Nullable TableVariant variant,
+        @Nullable RowRetention retention)
         implements RelationDefinition {
     public TableDefinition(
             long id,
@@ -59,6 +60,7 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
+                null,
                 null);
     }
 
@@ -172,7 +174,8 @@ public record TableDefinition(
                 indexes,
                 newComments,
                 foreignKeys,
-                variant);
+                variant,
+                retention);
     }
 
     public TableDefinition withIdentities(List<Identity> newIdentities) {
@@ -189,7 +192,8 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                variant);
+                variant,
+                retention);
     }
 
     public TableDefinition mapColumns(UnaryOperator<ColumnDefinition> mapColumn) {
@@ -206,7 +210,8 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                variant);
+                variant,
+                retention);
     }
 
     public TableDefinition withChecks(List<CheckConstraint> newChecks) {
@@ -223,7 +228,8 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                variant);
+                variant,
+                retention);
     }
 
     public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
@@ -240,7 +246,8 @@ public record TableDefinition(
                 newIndexes,
                 comments,
                 foreignKeys,
-                variant);
+                variant,
+                retention);
     }
 
     public TableDefinition withForeignKeys(List<ForeignKey> newKeys) {
@@ -257,7 +264,8 @@ public record TableDefinition(
                 indexes,
                 comments,
                 newKeys,
-                variant);
+                variant,
+                retention);
     }
 
     public TableDefinition withId(long newId) {
@@ -274,7 +282,8 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                variant);
+                variant,
+                retention);
     }
 
     /** The primary key keeps its name. */
@@ -293,7 +302,8 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                variant);
+                variant,
+                retention);
     }
 
     /** Returns a new set of the ids of the columns that the primary key, an index or a foreign key reads, and of the generated ones. */
@@ -320,7 +330,26 @@ public record TableDefinition(
                 indexes,
                 comments,
                 foreignKeys,
-                newVariant);
+                newVariant,
+                retention);
+    }
+
+    public TableDefinition withRetention(@Nullable RowRetention newRetention) {
+        return new TableDefinition(
+                id,
+                schemaName,
+                name,
+                columns,
+                primaryKey,
+                nextColumnId,
+                checks,
+                identities,
+                keyName,
+                indexes,
+                comments,
+                foreignKeys,
+                variant,
+                newRetention);
     }
 
     @Override

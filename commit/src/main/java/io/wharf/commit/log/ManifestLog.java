@@ -74,6 +74,10 @@ public final class ManifestLog {
         return databasePrefix + "locks";
     }
 
+    public String getRetentionKey() {
+        return databasePrefix + "retention";
+    }
+
     public String getIcebergRegistryKey() {
         return databasePrefix + "iceberg";
     }

@@ -2,7 +2,6 @@ package io.wharf.connectors.subscription;
 
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
-import io.wharf.catalog.Role;
 import io.wharf.commit.CommitService;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
@@ -16,7 +15,6 @@ import io.wharf.sql.command.SubscriptionCommand;
 import io.wharf.store.StoreUnavailableException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,16 +151,8 @@ public final class SubscriptionService implements SubscriptionHandler, AutoClose
                 .toList();
     }
 
-    /** Logs in as {@code preferredName} if that is a superuser, and otherwise as any. Nothing that the session creates belongs to it. */
     private LocalSession openSession(String databaseName, String preferredName) {
-        String userName = catalog.readAccessPolicy().roles().values().stream()
-                .filter(role -> role.superuser() && role.canLogin())
-                .map(Role::name)
-                .min(Comparator.comparing((String name) -> !name.equals(preferredName))
-                        .thenComparing(Comparator.naturalOrder()))
-                .orElseThrow();
-        return new LocalSession(
-                engine, catalog::readAccessPolicy, userName, databaseName, userName.equals(preferredName));
+        return new LocalSession(engine, catalog::readAccessPolicy, preferredName, databaseName);
     }
 
     private void updateWorkers() {

@@ -25,6 +25,7 @@ public final class AdministrativeSessions {
             "pg_catalog.wharf_index_storage",
             "pg_catalog.wharf_ownership_history",
             "pg_catalog.wharf_privileges",
+            "pg_catalog.wharf_retention",
             "pg_catalog.wharf_table_storage");
 
     private AdministrativeSessions() {}

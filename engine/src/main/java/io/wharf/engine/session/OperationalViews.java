@@ -3,6 +3,8 @@ package io.wharf.engine.session;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.catalog.Topology;
+import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.RetentionRegistry;
 import io.wharf.common.Cancellation;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.Privilege;
@@ -12,6 +14,7 @@ import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
 import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.access.Visibility;
+import io.wharf.engine.retention.RetentionViews;
 import io.wharf.engine.settings.Settings;
 import io.wharf.sql.system.IndexColumns;
 import io.wharf.table.DataFile;
@@ -89,6 +92,16 @@ final class OperationalViews {
                         .flatMap(table -> IndexSize.measureIndexes(table).stream()
                                 .map(size -> describeIndex(table.getDefinition(), size)))
                         .toList();
+            case "wharf_retention" -> {
+                List<TableDefinition> tables = streamVisibleTables(access, viewer, snapshot)
+                        .map(TableSnapshot::getDefinition)
+                        .toList();
+                RetentionRegistry registry = new RetentionRegistry(new ManifestLog(
+                        session.services.commitService().getEnvironment().store(),
+                        session.database.getDatabase().getId()));
+                yield Cancellation.callCancellably(
+                        () -> RetentionViews.listRows(tables, registry, viewer.isSuperuser()));
+            }
             case "wharf_index_advice" -> {
                 List<Map<String, Object>> scans = listSuppliedRows(tableName, session);
                 yield streamVisibleTables(access, viewer, snapshot)

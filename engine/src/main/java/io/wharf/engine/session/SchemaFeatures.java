@@ -32,5 +32,8 @@ final class SchemaFeatures {
                 && table.indexes().stream().anyMatch(index -> index.projection() != null)) {
             features.add(FormatFeature.PROJECTIONS);
         }
+        if (relation instanceof TableDefinition table && table.retention() != null) {
+            features.add(FormatFeature.ROW_RETENTION);
+        }
     }
 }

@@ -13,6 +13,7 @@ import io.wharf.catalog.Lease;
 import io.wharf.catalog.Topology;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.RetentionRegistry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.DataKeys;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -115,6 +117,10 @@ public final class BackupRestorer {
         for (BackupManifest.Database database : manifest.databases()) {
             ManifestLog log = new ManifestLog(store, database.id());
             log.updateRoot(root -> root.equals(LogRoot.INITIAL) ? database.root() : root);
+            var _ = new RetentionRegistry(log)
+                    .updateContent(content -> content.equals(RetentionRegistry.Content.EMPTY)
+                            ? new RetentionRegistry.Content(true, Map.of())
+                            : content);
             Lease vacantLease = new Lease(database.groupName(), "", 0, database.epoch());
             records.put(
                     database.id(),

@@ -51,7 +51,8 @@ final class DroppedDatabaseCollector implements Collector {
         deleter.deleteObjects(deleter.listKeys(log.getOutcomePrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCounterBoundPrefix()));
         deleter.deleteObjects(deleter.listKeys(log.getCounterPrefix()));
-        deleter.deleteObjects(List.of(log.getTakeoverKey(), log.getLockTableKey(), log.getIcebergRegistryKey()));
+        deleter.deleteObjects(List.of(
+                log.getTakeoverKey(), log.getLockTableKey(), log.getIcebergRegistryKey(), log.getRetentionKey()));
         new Catalog(environment.store()).updateTopology(topology -> topology.removeDatabase(databaseId));
     }
 }

@@ -14,6 +14,7 @@ import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.LogRoot;
 import io.wharf.commit.log.ManifestLog;
+import io.wharf.commit.log.RetentionRegistry;
 import io.wharf.commit.log.StoredEntry;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -96,6 +97,7 @@ public final class StorageVerifier {
                 checkReadable(() -> new JsonObjects(store).readValue(key, Object.class), problems);
             }
             checkReadable(new IcebergRegistry(log)::listProtectedKeys, problems);
+            checkReadable(new RetentionRegistry(log)::readContent, problems);
             for (long counterId : new Counters(log).listDeletedIds()) {
                 problems.add(prefix
                         + "%s is missing; the next insert that uses the counter restores it from %s, which can be deleted if no table does"

@@ -36,6 +36,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.Engine;
 import io.wharf.engine.EngineOptions;
+import io.wharf.engine.retention.RetentionService;
 import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.distributed.DistributedWriter;
 import io.wharf.executor.general.GeneralExecutor;
@@ -226,6 +227,8 @@ public record ComputeNode(
         SubscriptionService subscriptions =
                 runtime.addService(new SubscriptionService(engine, catalog, commits, keyPrefix));
         engine.setSubscriptionHandler(subscriptions);
+        runtime.addService(
+                new RetentionService(engine, commits, maintenance::listLiveDatabases, RetentionService.START_DELAY));
         runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
                 .warmCaches();
         commits.preloadGroupDatabases();

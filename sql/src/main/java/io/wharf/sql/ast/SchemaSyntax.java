@@ -189,9 +189,19 @@ public sealed interface SchemaSyntax extends StatementSyntax {
             boolean withGenerated)
             implements TableElement {}
 
-    record NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists, boolean dropOnCommit) {
+    /** The storage parameters of WITH, SET or RESET that have an effect. */
+    record StorageParameters(Map<String, String> values, Set<String> resetNames) implements Alteration {
+        public static final StorageParameters NONE = new StorageParameters(Map.of(), Set.of());
+    }
+
+    record NewRelation(
+            QualifiedName name,
+            boolean temporary,
+            boolean ifNotExists,
+            boolean dropOnCommit,
+            StorageParameters parameters) {
         public NewRelation(QualifiedName name, boolean temporary, boolean ifNotExists) {
-            this(name, temporary, ifNotExists, false);
+            this(name, temporary, ifNotExists, false, StorageParameters.NONE);
         }
 
         public boolean isInTemporarySchema() {

@@ -229,6 +229,7 @@ final class AlterBinder {
                 case SchemaSyntax.ValidateConstraint(String name) ->
                     new ForeignKeyBinder(context, builder).validateConstraint(name);
                 case SchemaSyntax.UniqueUsingIndex unique -> builder.adoptIndex(unique);
+                case SchemaSyntax.StorageParameters parameters -> builder.applyParameters(parameters);
                 case SchemaSyntax.DropConstraint drop -> dropConstraint(table, builder, drop);
                 case SchemaSyntax.RenameRelation _,
                         SchemaSyntax.SetSchema _,
@@ -239,6 +240,7 @@ final class AlterBinder {
         }
         TableDefinition altered = builder.build();
         ProjectionBinder.checkProjections(context, altered);
+        notices.addAll(RetentionBinder.describeChange(table, altered));
         rewrite = typeChanges.findRewrite(altered);
         if (rewrite != null) {
             changes.add(new SchemaChange.TruncateTable(table.id()));
@@ -252,8 +254,9 @@ final class AlterBinder {
             case SchemaSyntax.DropColumn _, SchemaSyntax.DropConstraint _ -> 0;
             case SchemaSyntax.SetDefault set when set.defaultClause() == null -> 0;
             case SchemaSyntax.SetNotNull set when !set.notNull() -> 0;
+            case SchemaSyntax.StorageParameters reset when reset.values().isEmpty() -> 0;
             case SchemaSyntax.SetType _ -> 1;
-            case SchemaSyntax.CheckElement _, SchemaSyntax.ForeignKeyElement _ -> 3;
+            case SchemaSyntax.CheckElement _, SchemaSyntax.ForeignKeyElement _, SchemaSyntax.StorageParameters _ -> 3;
             case SchemaSyntax.AlterConstraint _, SchemaSyntax.ValidateConstraint _ -> 4;
             default -> 2;
         };

@@ -25,6 +25,7 @@ import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.command.Command;
 import io.wharf.sql.command.PastTable;
 import io.wharf.sql.system.ObjectNames;
+import io.wharf.sql.system.SystemCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,9 @@ final class CloneBinder {
             checkRestorable(table);
             checkNotShadowed(restore.source().name(), table);
             checkViews(past, table);
-            PastReferences references = new PastReferences(context, source, copyDefinition(past, table), notices);
+            TableDefinition copy = copyDefinition(past, table);
+            notices.addAll(RetentionBinder.describeChange(table, copy));
+            PastReferences references = new PastReferences(context, source, copy, notices);
             List<SchemaChange> changes = references.restoreTable(restored ->
                     List.of(new SchemaChange.TruncateTable(table.id()), new SchemaChange.AlterRelation(restored)));
             AccessKey key = new AccessKey.Relation(table.id());
@@ -233,7 +236,12 @@ final class CloneBinder {
         if (!keepsNames) {
             source.indexes().forEach(index -> IndexBinder.addUnnamedIndex(catalog, builder, index));
         }
-        return builder.build();
+        // A copy is usually made to keep rows, and a restore to recover them.
+        return builder.build()
+                .withRetention(
+                        source.retention() == null || SystemCatalog.isTemporarySchema(target.schemaName())
+                                ? null
+                                : source.retention().disableDeletes());
     }
 
     /** Throws 2BP01 if a view needs a primary key, or a column of its type, that {@code current} has and {@code past} lacks. */

@@ -116,7 +116,9 @@ final class CreateBinder {
                 catalog.getSchemaNames().contains(relation.schemaName())
                         ? List.of(create)
                         : List.of(new SchemaChange.CreateSchema(relation.schemaName()), create),
-                List.of());
+                relation instanceof TableDefinition table
+                        ? RetentionBinder.describeChange(table.withRetention(null), table)
+                        : List.of());
     }
 
     private TableBuilder startTable(SchemaSyntax.NewRelation relation) {
@@ -177,6 +179,7 @@ final class CreateBinder {
         keys.forEach(builder::setPrimaryKey);
         builder.addUniqueConstraints(uniqueConstraints);
         foreignKeys.forEach(new ForeignKeyBinder(context, builder)::addKey);
+        builder.applyParameters(create.relation().parameters());
         return ForeignKeyChanges.completeChanges(
                 context, createRelation("CREATE TABLE", builder.build(), false), false);
     }
@@ -294,8 +297,14 @@ final class CreateBinder {
             throw WharfException.createUnsupported("a table column of type int2vector or oidvector")
                     .withHint("Cast the value to text.");
         }
-        TableDefinition table = completeDefinition.apply(defineColumns(
-                create.relation(), create.columnNames(), query, plan, DeclaredTypes.createForResult(context, plan)));
+        TableDefinition table = RetentionBinder.applyParameters(
+                completeDefinition.apply(defineColumns(
+                        create.relation(),
+                        create.columnNames(),
+                        query,
+                        plan,
+                        DeclaredTypes.createForResult(context, plan))),
+                create.relation().parameters());
         Command.ChangeSchema change = createRelation(
                 !table.isMaterializedView() ? "CREATE TABLE AS" : "CREATE MATERIALIZED VIEW",
                 table,

@@ -8,6 +8,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ForeignKey;
 import io.wharf.data.Identity;
 import io.wharf.data.IndexDefinition;
+import io.wharf.data.RowRetention;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
@@ -48,6 +49,7 @@ final class TableBuilder {
     private List<Integer> keyColumnIds;
     private @Nullable String keyName;
     private int nextColumnId;
+    private @Nullable RowRetention retention;
 
     TableBuilder(BindContext context, TableDefinition original) {
         this.context = context;
@@ -63,6 +65,7 @@ final class TableBuilder {
         this.comments = new HashMap<>(original.comments());
         this.keyName = original.primaryKey().isEmpty() ? null : original.getPrimaryKeyName();
         this.nextColumnId = original.nextColumnId();
+        this.retention = original.retention();
     }
 
     TableDefinition build() {
@@ -83,7 +86,9 @@ final class TableBuilder {
                 List.copyOf(indexes),
                 Map.copyOf(comments),
                 List.copyOf(foreignKeys),
-                original.variant());
+                original.variant(),
+                retention);
+        RetentionBinder.checkColumn(table);
         new GeneratedColumns(context, table).checkKeys();
         return table;
     }
@@ -91,6 +96,10 @@ final class TableBuilder {
     /** Returns the mutable list of the foreign keys. */
     List<ForeignKey> getForeignKeys() {
         return foreignKeys;
+    }
+
+    void applyParameters(SchemaSyntax.StorageParameters parameters) {
+        retention = RetentionBinder.applyParameters(build(), parameters).retention();
     }
 
     String getSchemaName() {
@@ -279,6 +288,7 @@ final class TableBuilder {
         ColumnDefinition column = getColumn(name);
         columns.remove(column);
         comments.remove(column.id());
+        retention = retention != null && retention.columnId() == column.id() ? null : retention;
         foreignKeys.removeIf(key -> key.columnIds().contains(column.id()));
         indexes.removeIf(index -> index.columnIds().contains(column.id()));
         checks.removeIf(check -> check.columnIds().contains(column.id()));

@@ -4,16 +4,20 @@ import com.google.common.collect.Range;
 import com.google.common.primitives.Doubles;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.RowRetention;
 import io.wharf.sql.ast.QualifiedName;
+import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.ast.StatementSyntax.Option;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses the options that only tune PostgreSQL's heap storage. They have no effect, but a misspelled one is an error. */
+/** Parses lists of options, most of which only tune PostgreSQL's heap storage. Those have no effect, but a misspelled one is an error. */
 final class IgnoredOptions {
     private static final Set<String> ANALYZE_OPTIONS = Set.of("verbose", "skip_locked", "buffer_usage_limit");
     private static final Set<String> VACUUM_ONLY_OPTIONS = Keywords.splitWords("""
@@ -56,24 +60,34 @@ final class IgnoredOptions {
         return byteCount == 0 || (byteCount >= 128L << 10 && byteCount <= 16L << 30);
     }
 
-    /** Parses the parenthesized list after WITH in CREATE TABLE. */
-    static void parseStorageParameters(TokenStream tokens) {
+    /** Parses the parenthesized list after WITH, SET or RESET, and returns the parameters of a retention, which alone have an effect. */
+    static SchemaSyntax.StorageParameters parseStorageParameters(TokenStream tokens, boolean isReset) {
         Set<List<String>> names = new HashSet<>();
+        Map<String, String> values = new HashMap<>();
         tokens.parseParenthesizedList(() -> {
             QualifiedName qualifiedName = tokens.parseQualifiedName();
             String name = qualifiedName.getLastPart();
-            if (!name.equals("fillfactor") && !name.startsWith("autovacuum_")) {
-                throw tokens.createUnsupported("storage parameter \"" + name + "\"");
+            boolean hasEffect = RowRetention.PARAMETERS.contains(name) && qualifiedName.getQualifier() == null;
+            if (!hasEffect && !name.equals("fillfactor") && !name.startsWith("autovacuum_")) {
+                WharfException error = tokens.createUnsupported("storage parameter \"" + name + "\"");
+                throw name.matches(".*(retention|ttl|expir).*")
+                        ? error.withHint("Use (retention_column = 'created_at', retention_period = '90 days').")
+                        : error;
             } else if (!names.add(qualifiedName.parts())) {
                 throw new WharfException(
                         SqlState.INVALID_PARAMETER_VALUE, "parameter \"" + name + "\" specified more than once");
             }
-            String value = tokens.accept("=") ? tokens.parseOptionValue() : "true";
-            if (!isStorageValue(name, value)) {
+            String value = !isReset && tokens.accept("=") ? tokens.parseOptionValue() : "true";
+            if (hasEffect) {
+                values.put(name, value);
+            } else if (!isReset && !isStorageValue(name, value)) {
                 throw createInvalidValue(name, value);
             }
             return value;
         });
+        return isReset
+                ? new SchemaSyntax.StorageParameters(Map.of(), Set.copyOf(values.keySet()))
+                : new SchemaSyntax.StorageParameters(Map.copyOf(values), Set.of());
     }
 
     private static boolean isStorageValue(String name, String value) {

@@ -5,16 +5,18 @@ import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Parses partition keys and bounds. */
 record PartitionParser(TokenStream tokens, QueryParser queries) {
-    /** Parses what follows PARTITION BY. */
-    SchemaSyntax parseKey(SchemaSyntax.CreateTable table) {
+    /** Parses what follows PARTITION BY. {@code table} parses the options after the key. */
+    SchemaSyntax parseKey(Supplier<SchemaSyntax.CreateTable> table) {
         boolean isRange = tokens.isAt("range");
         if (!tokens.acceptAny("range", "list") || !tokens.peek(2).matches(")")) {
             throw tokens.createUnsupported("partitioning, other than by RANGE or LIST of one column,");
         }
-        return new SchemaSyntax.CreatePartitionedTable(table, tokens.parseParenthesized(tokens::parseName), isRange);
+        String columnName = tokens.parseParenthesized(tokens::parseName);
+        return new SchemaSyntax.CreatePartitionedTable(table.get(), columnName, isRange);
     }
 
     SchemaSyntax parseBound(SchemaSyntax.NewRelation partition, boolean isNew, QualifiedName parentName) {

@@ -169,7 +169,7 @@ final class SchemaParser {
             List<SchemaSyntax.TableElement> tableElements = tokens.parseParenthesizedList(elements::parseElement);
             if (tokens.accept("partition", "by")) {
                 return new PartitionParser(tokens, queries)
-                        .parseKey(new SchemaSyntax.CreateTable(relation, tableElements));
+                        .parseKey(() -> new SchemaSyntax.CreateTable(parseTableOptions(relation), tableElements));
             }
             return new SchemaSyntax.CreateTable(parseTableOptions(relation), tableElements);
         }
@@ -187,9 +187,9 @@ final class SchemaParser {
         tokens.rejectFeature("table partitioning", "partition");
         tokens.accept("using", "heap");
         tokens.accept("without", "oids");
-        if (tokens.accept("with")) {
-            IgnoredOptions.parseStorageParameters(tokens);
-        }
+        SchemaSyntax.StorageParameters parameters = tokens.accept("with")
+                ? IgnoredOptions.parseStorageParameters(tokens, false)
+                : SchemaSyntax.StorageParameters.NONE;
         boolean dropOnCommit =
                 !tokens.accept("on", "commit", "preserve", "rows") && tokens.accept("on", "commit", "drop");
         if (dropOnCommit && !relation.isInTemporarySchema()) {
@@ -199,7 +199,7 @@ final class SchemaParser {
         tokens.rejectFeature("ON COMMIT DELETE ROWS", "on");
         tokens.rejectFeature("a tablespace or access method", "tablespace", "using");
         return new SchemaSyntax.NewRelation(
-                relation.name(), relation.temporary(), relation.ifNotExists(), dropOnCommit);
+                relation.name(), relation.temporary(), relation.ifNotExists(), dropOnCommit, parameters);
     }
 
     StatementSyntax parseDrop() {

@@ -265,6 +265,9 @@ final class TableElementParser {
     }
 
     SchemaSyntax.Alteration parseAlteration() {
+        if (tokens.isAt("set", "(") || tokens.isAt("reset", "(")) {
+            return IgnoredOptions.parseStorageParameters(tokens, tokens.next().matches("reset"));
+        }
         if (tokens.accept("add")) {
             if (!tokens.accept("column") && isAtTableConstraint()) {
                 return (SchemaSyntax.Alteration) parseTableConstraint();

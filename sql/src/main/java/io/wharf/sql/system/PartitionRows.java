@@ -70,7 +70,8 @@ public record PartitionRows(SchemaCatalog catalog, ObjectIdentifiers oids) {
                         .toList(),
                 table.comments(),
                 List.of(),
-                table.variant());
+                table.variant(),
+                null);
     }
 
     /** A name that must be truncated gets a hash of its full parts, so that it differs from those of other partitions and constraints. */

@@ -131,6 +131,9 @@ final class SchemaRows {
                 classRow.put("reloptions", options);
             }
         }
+        if (relation instanceof TableDefinition table && table.retention() != null) {
+            classRow.put("reloptions", table.retention().formatParameters(table));
+        }
         AccessList list = catalog.getAccessLists().get(new AccessKey.Relation(relation.id()));
         if (list == null || !list.hasRowOrColumnRules()) {
             return;

@@ -130,6 +130,9 @@ CREATE TABLE wharf_table_storage (
 CREATE TABLE wharf_index_storage (
     schema_name name, table_name name, index_name name, run_count bigint, entry_count bigint, size_bytes bigint,
     unindexed_files bigint, built_fraction float8);
+CREATE TABLE wharf_retention (
+    schema_name name, table_name name, column_name name, period interval, state text, deleted_before text,
+    deleted_rows bigint DEFAULT 0, last_step_at timestamptz, last_error text, clock_lag interval);
 CREATE TABLE wharf_index_advice (
     schema_name name, table_name name, index_columns text[], scan_count bigint, scanned_rows bigint, definition text);
 

@@ -128,7 +128,9 @@ public final class Checkpoint {
         }
         if (TableChunks.packsDescriptors(state.getStorage())
                 || root.getPositionsCount() > 0
-                || root.getRelationsOrBuilderList().stream().anyMatch(relation -> relation.getProjectionsCount() > 0)
+                || root.getRelationsOrBuilderList().stream()
+                        .anyMatch(relation -> relation.getProjectionsCount() > 0
+                                || relation.getDefinition().getTable().hasRetention())
                 || chunksByTableId.values().stream()
                         .anyMatch(chunks -> chunks.table().getTree().hasStoredSets())) {
             root.setFormatVersion(FormatVersions.LATEST_CHECKPOINT);

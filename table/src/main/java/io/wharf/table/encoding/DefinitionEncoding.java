@@ -7,8 +7,10 @@ import io.wharf.data.CheckConstraint;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
+import io.wharf.data.Interval;
 import io.wharf.data.Materialization;
 import io.wharf.data.RelationDefinition;
+import io.wharf.data.RowRetention;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.SqlType;
@@ -144,7 +146,10 @@ public final class DefinitionEncoding {
                     relation.getTable().getForeignKeysList().stream()
                             .map(ForeignKeyEncoding::decodeKey)
                             .toList(),
-                    decodeVariant(relation.getTable()));
+                    decodeVariant(relation.getTable()),
+                    relation.getTable().hasRetention()
+                            ? decodeRetention(relation.getTable().getRetention())
+                            : null);
         }
         RelationRecord.View view = relation.getView();
         return new ViewDefinition(
@@ -186,10 +191,28 @@ public final class DefinitionEncoding {
                 partition.values().forEach(value -> value.ifPresent(partitionBuilder.addValuesBuilder()::setText));
             }
         }
+        RowRetention retention = table.retention();
+        if (retention != null) {
+            builder.getRetentionBuilder()
+                    .setColumnId(retention.columnId())
+                    .setPeriodMonths(retention.period().months())
+                    .setPeriodDays(retention.period().days())
+                    .setPeriodMicros(retention.period().microseconds())
+                    .setIsEnabled(retention.isEnabled())
+                    .setRevision(retention.revision());
+        }
         table.checks().forEach(check -> builder.addChecks(encodeCheck(check)));
         table.foreignKeys().forEach(key -> builder.addForeignKeys(ForeignKeyEncoding.encodeKey(key)));
         table.indexes().forEach(index -> IndexEncoding.encodeIndex(index, builder.addIndexesBuilder()));
         table.identities().forEach(identity -> encodeIdentity(identity, builder.addIdentitiesBuilder()));
+    }
+
+    private static RowRetention decodeRetention(RelationRecord.Retention stored) {
+        return new RowRetention(
+                stored.getColumnId(),
+                new Interval(stored.getPeriodMonths(), stored.getPeriodDays(), stored.getPeriodMicros()),
+                stored.getIsEnabled(),
+                stored.getRevision());
     }
 
     static RelationRecord.Check encodeCheck(CheckConstraint check) {

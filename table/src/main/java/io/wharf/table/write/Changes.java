@@ -280,7 +280,10 @@ public final class Changes {
     /** Builds {@code changes} with the lowest format version that has all of their parts. */
     public static TransactionChanges finishCommit(TransactionChanges.Builder changes) {
         return changes.setFormatVersion(
-                        hasProjections(changes) || hasStoredSets(changes) || changes.getPositionEditsCount() > 0
+                        hasProjections(changes)
+                                        || declaresRetention(changes)
+                                        || hasStoredSets(changes)
+                                        || changes.getPositionEditsCount() > 0
                                 ? FormatVersions.LATEST_TRANSACTION_CHANGES
                                 : FormatVersions.TRANSACTION_CHANGES)
                 .build();
@@ -296,6 +299,12 @@ public final class Changes {
                     .getTable().getIndexesList().stream().anyMatch(RelationRecord.Index::hasProjection);
         }
         return hasProjections;
+    }
+
+    private static boolean declaresRetention(TransactionChanges.Builder changes) {
+        return changes.getSchemaChangesList().stream()
+                .anyMatch(change -> change.getCreateRelation().getTable().hasRetention()
+                        || change.getAlterRelation().getTable().hasRetention());
     }
 
     private static boolean hasStoredSets(TransactionChanges.Builder changes) {
