@@ -7,3 +7,33 @@
 1. Which cost of a request, of maintenance or of a node's memory grows from a billion rows to 4.3 billion?
 2. What limits a `MERGE` of 500 million rows with projections on eight nodes, and a `DELETE` of the oldest hours?
 3. What do upserts wait for with 80% updates? Only separate machines showed waits of tens of seconds.
+
+## Method
+
+`bench mixed --data-set day --rows 4320000000`, on 92 virtual machines: 72 storage nodes of 2 cores, and 8 cores for each of `ingest` 2, `etl` 8, `dashboards` 3, `science`, `dev`,
+`maintenance` 4 and the client. Heaps had 16 GB, and both caches together 8 GB, a 40th of the stored data. A round trip took 2 ms, through tunnels that use the machines' cores.
+Processors differ between machines, and steal was mostly under 5%, and up to 30%. Limits use a link's 575 MB/s. Each figure is from one run.
+
+## The first run
+
+Commit `e51cc93b`, with 20% updates. It began 8 minutes after the load. No answer of 238,312 was wrong, and the table reconciled exactly, at 74 bytes a row. **The dashboards collapsed, because the projections were not merged.**
+
+| Phase | Took | Limit | Half, 90%, last | Up to 90% | Why the last were last |
+|---|---|---|---|---|---|
+| Load, 15 machines | 419 s | 111 s: 960 GB of replicas over 15 links | 320, 416, 419 s, of the 14 whose logs were kept | 65% user, 19% kernel, 4% steal, 12% idle; 240 MB/s sent | Not established. Shares are equal, and processors are not |
+| Merging 1,650 runs of the B-tree and 168 of each projection, 4 machines | Unfinished after 14 minutes: 67, 124 and 73 | 205 s: one pass over 157 GB, three replicas, on four links | Not reached | Two machines were 70 to 85% busy, and two often idle | Each projection's merge ran on one machine, beside the B-tree's last merges |
+| `MERGE` of 500,000 rows, 8 machines | 15.3 s | About 1 s | The tasks ended after 3.4 s | Not sampled | 11 s passed on the coordinator after the tasks |
+
+| Request | Median | p99 | Fetched | The machines |
+|---|---|---|---|---|
+| Insert | 12 to 15 ms | 30 to 45 ms | | 75% idle |
+| Upsert of 500 rows | 77 to 106 ms | 204 to 280 ms | 1.5 KB a row | In 12 thread dumps of both nodes, 16 waited for the shared commit, 6 for row slots and 5 for key slots |
+| Dashboard query | 6 to 10 s | 20 s, and a third were misses | 110 to 120 KB for a customer, 200 KB by tracking code | 92% busy. A customer's query took 3.3 ms of CPU, and the company's 5 ms |
+
+- A query's cost is its number of runs times about 1 KB and 25 us. With 122 runs the group's capacity was below 2,000 queries/s.
+- Lookups by key, of 0.7 ms, waited as long as the others. The overload did not spare cheap statements.
+- A search of the B-tree visited all 4,336 files, which was 9% of a dashboards node's CPU.
+- `--keep-load` doubled the merges, because a clone merges its runs by itself.
+- The inputs of merges stay for the retention of two minutes, so storage held up to 1.6 times the live bytes.
+
+After a kill of all 91 processes, without load, the first write committed 12.3 s after they were started again.
