@@ -452,7 +452,9 @@ public class ProjectionStateTest {
     private Optional<Supplier<TransactionChanges>> prepareEdit(Random random) {
         ProjectionMaintenance projection = getProjection();
         int choice = random.nextInt(20);
-        if (choice < 4) {
+        if (choice == 0 && random.nextInt(3) == 0) {
+            return Optional.of(projection::createDiscard);
+        } else if (choice < 4) {
             return Optional.of(projection::writeRefresh);
         } else if (choice < 8) {
             return projection.chooseMerge(Set.of()).flatMap(projection::findMergeStep);

@@ -1,6 +1,7 @@
 package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.Role;
@@ -170,6 +171,32 @@ class ProjectionLifecycleTest extends InProcessCluster {
 
         try (MaintenanceService _ = MaintenanceService.start(owner.service)) {
             waitUntilAsserted(() -> deleteCounter(table, nextId.get()));
+        }
+        assertEqualToScan(table);
+    }
+
+    @Test
+    @Tag("slow")
+    void rebuildsAfterAPendingRowWhoseExpressionExceedsTheMemory() {
+        executeString("CREATE INDEX ON counters USING projection (value) INCLUDE (id)"
+                + " WITH (measures = 'sum(length(repeat(''x'', value::int)))')");
+        node.stopNode();
+        setMaxTailBytes(16 << 10);
+        InProcessNode owner = startNode("ingest-0");
+        CounterTable table = owner.openCounters(DATABASE);
+        waitUntil(() -> owner.ownsDatabase(table));
+        table.putCounter(0, 60_000_000);
+        deleteCounter(table, 0);
+        try (PinnedSnapshot pin = table.acquireSnapshot()) {
+            assertThat(CounterProjection.readCounters(pin.getState())).isEmpty();
+        }
+
+        try (MaintenanceService _ = MaintenanceService.start(owner.service)) {
+            for (int id = 1; id < 60; id++) {
+                int deletedId = id;
+                waitUntilAsserted(() -> assertThatNoException().isThrownBy(() -> deleteCounter(table, deletedId)));
+            }
+            waitUntil(() -> describeProjection(table).isComplete());
         }
         assertEqualToScan(table);
     }

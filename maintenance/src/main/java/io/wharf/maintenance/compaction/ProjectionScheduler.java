@@ -11,6 +11,7 @@ import io.wharf.maintenance.compaction.DatabaseCompactor.TaskKind;
 import io.wharf.table.index.IndexMaintenance;
 import io.wharf.table.merge.MergeStep;
 import io.wharf.table.merge.WorkShare;
+import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.run.RunMergePolicy;
 import io.wharf.table.projection.state.ProjectionMaintenance;
 import io.wharf.table.proto.ProjectionBuild;
@@ -22,18 +23,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts the refreshes, merges and builds of one table's projections. Each projection has at most one refresh and one build at a time,
  * and any number of merges of different runs. One thread calls {@link #inspectProjections}.
  */
 final class ProjectionScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(ProjectionScheduler.class);
+    private static final Duration OVERSIZED_ROW_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration OVERSIZED_ROW_PRESSURE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration START_TIMEOUT = Duration.ofSeconds(1);
@@ -75,6 +82,7 @@ final class ProjectionScheduler {
     private record BuildProgress(long readRowCount, long sinceNanos) {}
 
     private final Map<Long, BuildProgress> buildProgressByLayoutId = new HashMap<>();
+    private final Map<TaskKey, Long> firstFailureNanos = new ConcurrentHashMap<>();
     private final Database database;
     private final long tableId;
     private final Ticker ticker;
@@ -102,13 +110,14 @@ final class ProjectionScheduler {
             pendingChangeNanos = ticker.read();
         }
         boolean isLarge = pendingBytes >= MIN_IDLE_PENDING_BYTES;
-        boolean refreshesAll = causesPressure.test(pendingBytes)
-                || (isLarge && ticker.read() - pendingChangeNanos > IDLE_TIMEOUT.toNanos());
+        boolean isUnderPressure = causesPressure.test(pendingBytes);
+        boolean refreshesAll =
+                isUnderPressure || (isLarge && ticker.read() - pendingChangeNanos > IDLE_TIMEOUT.toNanos());
         Predicate<ProjectionMaintenance> needsRefresh =
                 projection -> projection.isRefreshDue() || (refreshesAll && projection.getPendingBytes() > 0);
         for (ProjectionMaintenance projection : projections) {
             if (needsRefresh.test(projection)) {
-                startRefresh(projection.getLayoutId(), needsRefresh, tasks);
+                startRefresh(projection.getLayoutId(), needsRefresh, isUnderPressure, tasks);
             }
         }
         return isLarge;
@@ -168,7 +177,9 @@ final class ProjectionScheduler {
         return hasBusyRuns;
     }
 
-    private void startRefresh(long layoutId, Predicate<ProjectionMaintenance> needsRefresh, Tasks tasks) {
+    /** The pending rows behind an oversized one would stop all writes of the database, so such a refresh ends in a rebuild. */
+    private void startRefresh(
+            long layoutId, Predicate<ProjectionMaintenance> needsRefresh, boolean isUnderPressure, Tasks tasks) {
         TaskKey key = new TaskKey(TaskKind.REFRESH, layoutId);
         tasks.startTask(
                 List.of(key),
@@ -176,7 +187,33 @@ final class ProjectionScheduler {
                         key,
                         state -> ProjectionMaintenance.findProjection(state, tableId, layoutId)
                                 .filter(needsRefresh)
-                                .map(projection -> projection::writeRefresh)));
+                                .map(projection -> () -> writeRefresh(key, projection, isUnderPressure))));
+    }
+
+    private TransactionChanges writeRefresh(TaskKey key, ProjectionMaintenance projection, boolean isUnderPressure) {
+        try {
+            TransactionChanges refresh = projection.writeRefresh();
+            firstFailureNanos.remove(key);
+            return refresh;
+        } catch (WharfException failure) {
+            if (!isPersistent(key, failure, isUnderPressure ? OVERSIZED_ROW_PRESSURE_TIMEOUT : OVERSIZED_ROW_TIMEOUT)) {
+                throw failure;
+            }
+            LOG.warn(
+                    "projection {} of table {} in database {} will be built again: {}",
+                    projection.getName(),
+                    tableId,
+                    database.getName(),
+                    failure.getMessage());
+            return projection.createDiscard();
+        }
+    }
+
+    /** Returns true, and starts again, once the task {@code key} has failed on an oversized row for {@code timeout}. Until then, other work may hold the memory. */
+    private boolean isPersistent(TaskKey key, WharfException failure, Duration timeout) {
+        return ProjectionLayout.isOversizedRow(failure)
+                && ticker.read() - firstFailureNanos.computeIfAbsent(key, _ -> ticker.read()) > timeout.toNanos()
+                && firstFailureNanos.remove(key) != null;
     }
 
     private void startMerge(long layoutId, RunMergePolicy.Merge merge, Tasks tasks) {
@@ -215,10 +252,24 @@ final class ProjectionScheduler {
                     step -> tasks.commitStep(key, step))) {
                 boolean isIncomplete = true;
                 while (isIncomplete && !Thread.currentThread().isInterrupted()) {
-                    isIncomplete = builder.advanceBuild(shares.get());
+                    isIncomplete = advanceBuild(key, builder, shares.get());
                 }
             }
         });
+    }
+
+    /** An oversized row stays in the build's base version, so only a build from a later one can end after its delete. */
+    private boolean advanceBuild(TaskKey key, ProjectionBuilder builder, WorkShare share) {
+        try {
+            boolean isIncomplete = builder.advanceBuild(share);
+            firstFailureNanos.remove(key);
+            return isIncomplete;
+        } catch (WharfException failure) {
+            if (share.isAssignedNode() && isPersistent(key, failure, OVERSIZED_ROW_TIMEOUT)) {
+                return builder.tryStartBuild();
+            }
+            throw failure;
+        }
     }
 
     private static TaskKey createMergeKey(long runId) {

@@ -31,6 +31,10 @@ public final class IndexEdits {
                 && continuation.getSharesList().stream()
                         .allMatch(share ->
                                 output != null && output.getShareHeaders().acceptsShare(share.getHeader()))
+                && (output == null
+                        || output.getShares().isEmpty()
+                        || continuation.getSharesCount() > 0
+                        || edit.getDiscardsShares())
                 && areInputsAvailable(index, edit.getMergeInputsList(), continuation.getId());
     }
 

@@ -59,7 +59,8 @@ record RunMerge(List<IndexRun> inputs, @Nullable IndexRun output) {
                 continuation.addInputRunIds(inputs.get(index).getId());
             }
         }
-        return createEdit(writer, continuation, consumed);
+        return createEdit(writer, continuation, consumed)
+                .setDiscardsShares(!getShares().staged().isEmpty());
     }
 
     /** Uploads the parts of one share of a step. If the staged shares have another plan, it writes a whole step, which discards them. */

@@ -31,7 +31,7 @@ import java.util.function.Supplier;
  * Determines the entries of a projection. Its id is a hash of all that they depend on, which excludes the names of the table, the
  * index and the columns. Equal projections share one id. Immutable.
  *
- * <p>No write fails because of a projection. The keys and the predicate cannot fail. If another expression fails for a row, all such
+ * <p>The keys and the predicate cannot fail. If another expression fails for a row, all such
  * expressions are NULL in its entry, and its {@linkplain #getFailureColumnIndex failure column} is TRUE.
  */
 public final class ProjectionLayout {
@@ -183,7 +183,7 @@ public final class ProjectionLayout {
         } catch (WharfException failure) {
             // The memory limit differs among nodes, so it must not decide an entry.
             boolean dependsOnRow = IndexCompiler.dependsOnRow(failure);
-            if (end - start > 1 && (dependsOnRow || failure.getSqlState() == SqlState.OUT_OF_MEMORY)) {
+            if (end - start > 1 && (dependsOnRow || isOversizedRow(failure))) {
                 addEntries(input, start, (start + end) >>> 1, batches);
                 addEntries(input, (start + end) >>> 1, end, batches);
             } else if (dependsOnRow && failureColumnIndex >= 0) {
@@ -192,6 +192,11 @@ public final class ProjectionLayout {
                 throw failure;
             }
         }
+    }
+
+    /** Returns whether {@code failure} may be that of {@link #computeEntries} for a row whose expressions exceed this node's memory. */
+    public static boolean isOversizedRow(WharfException failure) {
+        return failure.getSqlState() == SqlState.OUT_OF_MEMORY;
     }
 
     private RowBatch createFailedEntry(Compiled programs, RowBatch row) {

@@ -62,7 +62,11 @@ public record MergeSteps(UploadScope scope, ProjectionShape shape, List<Projecti
 
     private ProjectionEdit.Builder writeStep(RunMergePolicy.Merge merge, int maxTaskCount, Executor executor) {
         RunMerger.Plan plan = RunMerger.planStep(scope.storage(), shape, runs, merge, maxTaskCount);
-        return finishStep(plan.step(), plan.earlierParts(), writeParts(plan.tasks(), executor));
+        boolean hasShares = RunRecords.hasShares(runs, merge.outputId());
+        return finishStep(
+                plan.step().toBuilder().setDiscardsShares(hasShares).build(),
+                plan.earlierParts(),
+                writeParts(plan.tasks(), executor));
     }
 
     /** If the staged shares have another plan, such as one from before a time floor was raised, it writes a whole step, which discards them. */

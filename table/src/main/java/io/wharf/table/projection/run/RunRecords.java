@@ -74,6 +74,10 @@ public final class RunRecords {
                 });
     }
 
+    public static boolean hasShares(List<ProjectionRunRecord> runs, long runId) {
+        return findRun(runs, runId).filter(run -> run.getSharesCount() > 0).isPresent();
+    }
+
     public static Optional<ProjectionRunRecord> findRun(List<ProjectionRunRecord> runs, long runId) {
         return runs.stream().filter(run -> run.getId() == runId).findFirst();
     }

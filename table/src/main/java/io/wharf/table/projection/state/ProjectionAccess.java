@@ -1,5 +1,6 @@
 package io.wharf.table.projection.state;
 
+import io.wharf.common.WharfException;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
@@ -42,10 +43,22 @@ public final class ProjectionAccess {
 
     /**
      * Returns a reader whose rows equal those of {@code table} of {@code snapshot}, uncommitted ones included. Returns empty while the projection is
-     * incomplete, and if the uncommitted changes are large.
+     * incomplete, if the uncommitted changes are large, and if this node lacks the memory for the expressions of a pending row.
      */
-    @SuppressWarnings("ReferenceEquality")
     public static Optional<ProjectionReader> findReader(
+            DatabaseSnapshot snapshot, TableSnapshot table, ProjectionLayout layout) {
+        try {
+            return openReader(snapshot, table, layout);
+        } catch (WharfException failure) {
+            if (ProjectionLayout.isOversizedRow(failure)) {
+                return Optional.empty();
+            }
+            throw failure;
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static Optional<ProjectionReader> openReader(
             DatabaseSnapshot snapshot, TableSnapshot table, ProjectionLayout layout) {
         if (!(table instanceof TableState state)) {
             return Optional.empty();

@@ -37,12 +37,14 @@ public final class ProjectionEdits {
                     case BUILD_START -> edit.getBuildStart().getEditCount() == projection.editCount();
                     case BUILD_STEP ->
                         projection.build() != null && isRemaining(edit.getBuildStep(), projection.build());
-                    case MERGE_STEP -> canMerge(projection, edit.getMergeStep());
+                    case MERGE_STEP ->
+                        canMerge(projection, edit.getMergeStep()) && !overridesShares(projection, edit.getMergeStep());
                     case MERGE_SHARE ->
                         canMerge(projection, edit.getMergeShare().getStep())
                                 && RunRecords.stageShare(projection.runs().getRecords(), edit.getMergeShare())
                                         .isPresent();
                     case PART_MOVE -> canMove(projection, edit.getPartMove());
+                    case DISCARD_EDIT_COUNT -> edit.getDiscardEditCount() == projection.editCount();
                     case KIND_NOT_SET -> false;
                 };
     }
@@ -59,7 +61,8 @@ public final class ProjectionEdits {
             case MERGE_STEP -> RunRecords.listObjects(edit.getMergeStep());
             case MERGE_SHARE -> RunRecords.listObjects(edit.getMergeShare().getStep());
             case PART_MOVE -> RunRecords.listSpanObjects(edit.getPartMove().getPartsList());
-            case REFRESH, BUILD_START, BUILD_STEP, KIND_NOT_SET -> StoredRuns.listObjects(edit.getRunsList());
+            case REFRESH, BUILD_START, BUILD_STEP, DISCARD_EDIT_COUNT, KIND_NOT_SET ->
+                StoredRuns.listObjects(edit.getRunsList());
         };
     }
 
@@ -80,6 +83,13 @@ public final class ProjectionEdits {
         Lists.partition(build.getAddedIdBoundsList(), 2)
                 .forEach(bounds -> ids.remove(Range.closedOpen(bounds.getFirst(), bounds.getLast())));
         return ids;
+    }
+
+    /** A session that merges beside several nodes would otherwise discard their work whenever it is first. */
+    private static boolean overridesShares(StoredProjection projection, ProjectionMergeStep step) {
+        return !step.getJoinsShares()
+                && !step.getDiscardsShares()
+                && RunRecords.hasShares(projection.runs().getRecords(), step.getOutputId());
     }
 
     private static boolean canMerge(StoredProjection projection, ProjectionMergeStep step) {
@@ -112,6 +122,7 @@ public final class ProjectionEdits {
             case MERGE_STEP -> applyMergeStep(projection, edit.getMergeStep());
             case MERGE_SHARE -> projection.withContent(runs.stageShare(edit.getMergeShare()), projection.pending());
             case PART_MOVE -> projection.withContent(runs.applyMove(edit.getPartMove()), projection.pending());
+            case DISCARD_EDIT_COUNT -> projection.discardContent();
             case KIND_NOT_SET -> throw new IllegalArgumentException("a projection edit has no kind");
         };
     }

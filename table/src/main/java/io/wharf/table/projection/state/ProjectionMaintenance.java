@@ -81,6 +81,10 @@ public final class ProjectionMaintenance {
         return projection.layout().getId();
     }
 
+    public String getName() {
+        return projection.layout().getDefinition().name();
+    }
+
     /** Returns whether the projection is incomplete, or is being rebuilt. */
     public boolean needsBuild() {
         return projection.needsBuild();
@@ -123,6 +127,11 @@ public final class ProjectionMaintenance {
                 .setEndNumber(endNumber)
                 .setFloorChangeCount(projection.changeCounts().floor());
         return createCommit(edit);
+    }
+
+    /** Returns the commit that drops all runs and pending rows. Queries scan the table until a build has ended. */
+    public TransactionChanges createDiscard() {
+        return createCommit(ProjectionEdit.newBuilder().setDiscardEditCount(projection.editCount()));
     }
 
     /** Uploads the run of the pending deltas before {@code endNumber}, unless all their entries cancel. */

@@ -61,6 +61,17 @@ record StoredProjection(
                 changeCounts);
     }
 
+    StoredProjection discardContent() {
+        return new StoredProjection(
+                layout,
+                StoredRuns.EMPTY,
+                pending.removePrefix(pending.getEndNumber()),
+                false,
+                null,
+                editCount,
+                changeCounts);
+    }
+
     boolean needsBuild() {
         return !isComplete || build != null;
     }
