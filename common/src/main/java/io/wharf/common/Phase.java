@@ -29,7 +29,9 @@ public enum Phase {
     /** The owner writes one log entry. */
     LOG_PUT,
     /** One level of page reads from storage, until its slowest reply. */
-    PAGE_READ;
+    PAGE_READ,
+    /** One request of a page read, to one storage node. */
+    REPLICA_READ;
 
     @SuppressWarnings("ImmutableEnumChecker") // A metric is global to the process.
     private final Timer timer = Timer.builder("wharf.phase")

@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import io.wharf.cluster.harness.PagedObjects;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.store.AsyncRangeReader.ObjectRange;
 import io.wharf.store.ReplicatedObjectStore;
 import io.wharf.store.node.LocalStorageCluster;
 import io.wharf.table.cache.BlockCache;
 import io.wharf.table.cache.ObjectTransfers;
 import io.wharf.table.page.PageAddress;
+import io.wharf.table.page.PageChecksums;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,7 +25,10 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -112,6 +119,36 @@ class PageReadTest {
         verifyPages(emptyCache, pages);
         for (int step = 0; step < 50; step++) {
             verifyPages(emptyCache, drawPages(3));
+        }
+    }
+
+    @Test
+    void requestsTheRangesOfASilentReplicaFromAnother() throws IOException {
+        List<PageAddress> addresses = drawPages(2000);
+        cluster.stopNode(0);
+        try (ServerSocket silentNode = new ServerSocket()) {
+            silentNode.setReuseAddress(true);
+            silentNode.bind(cluster.getConfig(0).nodeAddresses().get(0));
+            ReplicatedObjectStore client = cluster.createClient(Duration.ofSeconds(30));
+            // The client learns the shards.
+            assertThat(client.getObject("absent")).isEmpty();
+            Queue<Integer> intactIndexes = new ConcurrentLinkedQueue<>();
+            AtomicInteger resultCount = new AtomicInteger();
+            assertThat(client.tryStartReplicaReads(
+                            Lists.transform(
+                                    addresses,
+                                    page -> new ObjectRange(page.object().getKey(), page.offset(), page.length())),
+                            (index, content) -> {
+                                if (content != null
+                                        && PageChecksums.isIntact(
+                                                addresses.get(index), content.asReadOnlyByteBuffer())) {
+                                    intactIndexes.add(index);
+                                }
+                                resultCount.incrementAndGet();
+                            }))
+                    .isTrue();
+            await().atMost(Duration.ofMinutes(1)).until(() -> resultCount.get() >= addresses.size());
+            assertThat(intactIndexes).hasSameSizeAs(addresses).doesNotHaveDuplicates();
         }
     }
 

@@ -85,9 +85,7 @@ public final class SourceRows {
                 TableState table = state.getTableState(reader.getTableId());
                 if (write.mayDeleteRows()) {
                     table.getTree().prefetchIdsOfAddresses(targets.listAddresses());
-                    if (!table.getProjections().isEmpty()) {
-                        reader.prefetchRemovedRows(state.getStorage(), table, targets);
-                    }
+                    reader.prefetchRemovedRows(state.getStorage(), table, targets);
                 }
                 return new Prefetched(state, targets);
             });
@@ -136,14 +134,21 @@ public final class SourceRows {
         TargetRows targets = prefetched.targets.selectKeys(rowIndexes);
         int[] staleIndexes = StaleLookups.findStaleIndexes(
                 prefetched.state, context.snapshot(), reader.getTableId(), keys, targets.listAddresses());
-        return staleIndexes.length == 0
-                ? targets
-                : targets.replaceKeys(
-                        staleIndexes,
-                        reader.refreshRows(
-                                keys.gather(staleIndexes, staleIndexes.length),
-                                targets.selectKeys(staleIndexes),
-                                prefetched.state,
-                                context));
+        if (staleIndexes.length == 0) {
+            return targets;
+        }
+        TargetRows refreshed = reader.refreshRows(
+                keys.gather(staleIndexes, staleIndexes.length),
+                targets.selectKeys(staleIndexes),
+                prefetched.state,
+                context);
+        // After a flush or compaction, the commit would read the rows again from their new file.
+        if (write.mayDeleteRows()) {
+            reader.prefetchRemovedRows(
+                    prefetched.state.getStorage(),
+                    (TableState) context.snapshot().getTable(reader.getTableId()),
+                    refreshed);
+        }
+        return targets.replaceKeys(staleIndexes, refreshed);
     }
 }

@@ -104,8 +104,11 @@ final class TargetReader {
                 : executor.prepareQuery(Plans.selectOutputs(new Plan.Filter(target, hasKey), outputs));
     }
 
-    /** Gives {@code storage} the values that the projections of the committed {@code table} remove if {@code targets} are deleted. */
+    /** Gives {@code storage} the values that the projections of {@code table} remove if {@code targets} are deleted. */
     void prefetchRemovedRows(TableStorage storage, TableState table, TargetRows targets) {
+        if (table.getProjections().isEmpty()) {
+            return;
+        }
         RowBatch rows = targets.rows();
         storage.getRemovedRows()
                 .prefetchRows(

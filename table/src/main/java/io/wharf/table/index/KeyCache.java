@@ -60,6 +60,20 @@ public final class KeyCache {
         return filters.getIfPresent(part.getDescriptor().getObject().getKey());
     }
 
+    /** Returns whether the filters of {@code runs} that are not cached take at most a round trip to download. */
+    boolean hasMostFilters(List<IndexRun> runs) {
+        long missingBytes = 0;
+        for (IndexRun run : runs) {
+            for (RunPart part : run.getParts()) {
+                missingBytes += findFilter(part) == null ? part.getDescriptor().getFilterBytes() : 0;
+                if (missingBytes > ROUND_TRIP_BYTES) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
     /**
      * Returns the filter if loading it is cheaper than this search for {@code keyCount} keys without it. Otherwise it loads in the
      * background once such searches have cost enough, so that no search waits for it.

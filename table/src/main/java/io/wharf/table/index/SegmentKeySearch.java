@@ -90,6 +90,11 @@ public final class SegmentKeySearch {
         lookup.restrictKeys(null);
     }
 
+    /** Returns whether {@link #finishSearch} will read key slots. */
+    boolean needsKeySlots() {
+        return slottedFiles.stream().anyMatch(this::hasPendingKey);
+    }
+
     /** Throws 53000 if it needs uncached key indexes, and the node cannot keep up with such reads. */
     public void finishSearch() {
         searchConsecutiveFiles();

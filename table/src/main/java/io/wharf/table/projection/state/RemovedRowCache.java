@@ -7,6 +7,7 @@ import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DataFile;
+import io.wharf.table.RowIdSpace;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.state.TableDifference;
@@ -44,7 +45,7 @@ public final class RemovedRowCache {
     private final LongAdder uploadReadCount = new LongAdder();
 
     /**
-     * Adds the rows at {@code addresses} of the committed {@code table}, which has projections. An address may be absent or repeated.
+     * Adds the committed rows at {@code addresses} of {@code table}, which has projections. An address may be absent or repeated.
      *
      * @param knownRows has {@code knownColumns} at each address. Nothing is read if those include the projected columns
      */
@@ -57,6 +58,7 @@ public final class RemovedRowCache {
         Long2IntSortedMap indexesByAddress = new Long2IntAVLTreeMap();
         for (int index = 0; index < addresses.length; index++) {
             if (addresses[index] != TableSnapshot.ABSENT
+                    && addresses[index] < RowIdSpace.STAGED.firstId
                     && table.getSegmentOfAddress(addresses[index]).getRows() instanceof DataFile) {
                 indexesByAddress.put(addresses[index], index);
             }
