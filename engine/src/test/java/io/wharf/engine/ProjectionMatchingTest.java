@@ -168,8 +168,9 @@ class ProjectionMatchingTest extends ProjectionTestBase {
             assertAnswer(local, "SELECT " + call + " FROM floats WHERE tick > 2", "p: totals");
         }
         assertAnswer(local, "SELECT sum(wide) FROM floats WHERE tick = -5", "p: totals");
+        // The general executor computes a sum that is not finite.
         for (int tick = -4; tick < 0; tick++) {
-            assertAnswer(local, "SELECT sum(wide) FROM floats WHERE tick = " + tick, "p: entries");
+            assertAnswer(local, "SELECT sum(wide) FROM floats WHERE tick = " + tick, "p: entries|");
         }
         local.execute("DELETE FROM floats WHERE tick <= 2");
         assertAnswer(local, "SELECT sum(wide) FROM floats", "p: totals");

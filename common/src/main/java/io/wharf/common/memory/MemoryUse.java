@@ -12,6 +12,7 @@ public enum MemoryUse {
     LOOKUP_BLOCKS(Kind.REVOCABLE, 15, "the blocks and pages that lookups read most often"),
     OBJECT_METADATA(Kind.REVOCABLE, 3, "the block checksums and footers of files"),
     PROJECTION_NODES(Kind.REVOCABLE, 5, "the inner nodes of projections"),
+    PROJECTION_WINDOWS(Kind.REVOCABLE, 4, "the totals of sliding windows of projections"),
     INDEX_FILTERS(Kind.REVOCABLE, 25, "the Bloom filters of indexes"),
     UNIQUE_KEYS(Kind.REVOCABLE, 10, "the unique keys of unflushed rows"),
     DELETE_FILE_CACHE(Kind.REVOCABLE, 2, "the deleted row ids of bulk commits"),

@@ -101,9 +101,9 @@ public final class BlockCache implements ObjectReader, AutoCloseable {
         transfers.getStatistics().recordRead(Math.min(object.getSizeBytes(), Blocks.countBytes(missing)));
         BlockContents contents = new BlockContents();
         for (int index = missing.nextSetBit(0); index >= 0; index = missing.nextSetBit(index + 1)) {
-            ByteString block = heapBlocks.findBlock(new BlockKey(object.getKey(), index));
+            byte[] block = heapBlocks.findBlock(new BlockKey(object.getKey(), index));
             if (block != null) {
-                contents.addBlock(index, block);
+                contents.addBlock(index, UnsafeByteOperations.unsafeWrap(block));
                 missing.clear(index);
             }
         }

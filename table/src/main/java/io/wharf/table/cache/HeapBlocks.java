@@ -3,7 +3,6 @@ package io.wharf.table.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -34,7 +33,7 @@ final class HeapBlocks {
     /** Reading the size from the cache would take its lock, for which a network thread must not wait. */
     private final AtomicLong sizeBytes = new AtomicLong();
 
-    private final Cache<Key, ByteString> blocks;
+    private final Cache<Key, byte[]> blocks;
 
     /** It takes at most half of {@code cacheCapacityBytes}. */
     HeapBlocks(long cacheCapacityBytes) {
@@ -44,15 +43,14 @@ final class HeapBlocks {
                 MemoryUse.LOOKUP_BLOCKS,
                 Caffeine.newBuilder()
                         .maximumWeight(capacityBytes)
-                        .weigher((Key _, ByteString block) -> OVERHEAD_BYTES + block.size())
-                        .removalListener((_, block, _) -> sizeBytes.addAndGet(
-                                -Objects.requireNonNull(block).size()))
+                        .weigher((Key _, byte[] block) -> OVERHEAD_BYTES + block.length)
+                        .removalListener((_, block, _) -> sizeBytes.addAndGet(-Objects.requireNonNull(block).length))
                         .executor(Runnable::run)
                         .build());
     }
 
-    @Nullable
-    ByteString findBlock(Key key) {
+    /** The caller must not change the result. */
+    byte @Nullable [] findBlock(Key key) {
         return blocks.getIfPresent(key);
     }
 
@@ -62,7 +60,7 @@ final class HeapBlocks {
         int slot = Math.floorMod(hash, recentMisses.length);
         if (recentMisses[slot] == hash || sizeBytes.get() < capacityBytes - capacityBytes / FULL_MARGIN_DIVISOR) {
             // The content may be a slice of a larger reply.
-            blocks.put(key, UnsafeByteOperations.unsafeWrap(content.toByteArray()));
+            blocks.put(key, content.toByteArray());
             sizeBytes.addAndGet(content.size());
         }
         recentMisses[slot] = hash;

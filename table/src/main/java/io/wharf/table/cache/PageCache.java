@@ -34,11 +34,11 @@ final class PageCache implements PageReader {
 
     @Override
     public Supplier<List<ByteBuffer>> startReads(List<PageAddress> addresses) {
-        List<@Nullable ByteString> cachedPages = new ArrayList<>(addresses.size());
+        List<byte @Nullable []> cachedPages = new ArrayList<>(addresses.size());
         List<PageAddress> missing = new ArrayList<>();
         long sizeBytes = 0;
         for (PageAddress address : addresses) {
-            ByteString page = findCachedPage(address);
+            byte[] page = findCachedPage(address);
             cachedPages.add(page);
             if (page == null) {
                 missing.add(address);
@@ -51,28 +51,27 @@ final class PageCache implements PageReader {
             List<ByteString> fetchedPages = download.get();
             List<ByteBuffer> contents = new ArrayList<>(cachedPages.size());
             int rank = 0;
-            for (ByteString page : cachedPages) {
+            for (byte[] page : cachedPages) {
                 if (page == null) {
-                    page = fetchedPages.get(rank);
-                    heapBlocks.offerBlock(new PageKey(missing.get(rank++)), page);
+                    heapBlocks.offerBlock(new PageKey(missing.get(rank)), fetchedPages.get(rank));
+                    // Decoders need a buffer with an accessible array.
+                    page = fetchedPages.get(rank++).toByteArray();
                 }
-                // Decoders need a buffer with an accessible array.
-                contents.add(PageChecksums.sliceContent(ByteBuffer.wrap(page.toByteArray())));
+                contents.add(PageChecksums.sliceContent(ByteBuffer.wrap(page)));
             }
             return contents;
         };
     }
 
-    private @Nullable ByteString findCachedPage(PageAddress address) {
+    private byte @Nullable [] findCachedPage(PageAddress address) {
         PageKey key = new PageKey(address);
-        ByteString page = heapBlocks.findBlock(key);
+        byte[] cached = heapBlocks.findBlock(key);
+        ByteString page = cached == null ? readFromDisk(address) : null;
         if (page == null) {
-            page = readFromDisk(address);
-            if (page != null) {
-                heapBlocks.offerBlock(key, page);
-            }
+            return cached;
         }
-        return page;
+        heapBlocks.offerBlock(key, page);
+        return page.toByteArray();
     }
 
     private @Nullable ByteString readFromDisk(PageAddress address) {

@@ -63,9 +63,23 @@ public final class BitPacking {
 
     /** Stores the first {@code count} of the values that begin at byte {@code offset} in {@code output}, from {@code start}. */
     public static void unpackValues(ByteBuffer input, int offset, int width, long[] output, int start, int count) {
-        byte[] bytes = input.array();
+        unpackBits(input.array(), (long) Byte.SIZE * (input.arrayOffset() + offset), width, output, start, count);
+    }
+
+    /** Fills {@code output} with the values from number {@code start} on, of those that begin at byte {@code offset}. */
+    public static void unpackRange(ByteBuffer input, int offset, int width, int start, long[] output) {
+        unpackBits(
+                input.array(),
+                (long) Byte.SIZE * (input.arrayOffset() + offset) + (long) start * width,
+                width,
+                output,
+                0,
+                output.length);
+    }
+
+    private static void unpackBits(byte[] bytes, long firstBitOffset, int width, long[] output, int start, int count) {
         long mask = computeMask(width);
-        long bitOffset = (long) Byte.SIZE * (input.arrayOffset() + offset);
+        long bitOffset = firstBitOffset;
         for (int index = start; index < start + count; index++) {
             output[index] = (long) LONGS.get(bytes, (int) (bitOffset >>> 3)) >>> (bitOffset & 7) & mask;
             bitOffset += width;

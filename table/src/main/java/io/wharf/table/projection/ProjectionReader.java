@@ -1,5 +1,6 @@
 package io.wharf.table.projection;
 
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import java.util.List;
@@ -22,6 +23,9 @@ public interface ProjectionReader {
     @SuppressWarnings("ArrayRecordComponent")
     record Selection(RowBatch prefixes, long[] timeBounds, boolean includesNullTimes) {}
 
+    /** The only values, none of them NULL, that a query needs of a column with a {@link io.wharf.data.ProjectionColumns#isKeyType key type}. */
+    record GroupValues(int columnIndex, ColumnVector values) {}
+
     enum TimeOrder {
         UNORDERED,
         ASCENDING,
@@ -35,7 +39,17 @@ public interface ProjectionReader {
      * as a bigint, and {@code measures}. Stored totals serve it if those are among the shape's, and each group column is a prefix column
      * or in one grouping. Otherwise it aggregates the entries.
      */
-    RowBatch readTotals(Selection selection, List<Integer> groupColumnIndexes, List<ProjectionShape.Measure> measures);
+    default RowBatch readTotals(
+            Selection selection, List<Integer> groupColumnIndexes, List<ProjectionShape.Measure> measures) {
+        return readTotals(selection, groupColumnIndexes, measures, List.of());
+    }
+
+    /** The same, for the groups that have {@code groupValues}. Those are of {@code groupColumnIndexes} after the time column. */
+    RowBatch readTotals(
+            Selection selection,
+            List<Integer> groupColumnIndexes,
+            List<ProjectionShape.Measure> measures,
+            List<GroupValues> groupValues);
 
     /**
      * Streams {@code columnIndexes} of the selected rows, each as often as the table has it. An ordered stream reads on demand, so that a

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import com.google.common.collect.Iterables;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
@@ -21,7 +22,10 @@ import io.wharf.table.projection.state.ProjectionAccess;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,8 @@ public final class ProjectionScan {
 
     /** A range of an integer prefix column with fewer values is searched as their list. */
     private static final int MAX_LISTED_RANGE_LENGTH = 1000;
+
+    private static final int MAX_GROUP_VALUE_COUNT = 1000;
 
     /** Below the ids of plans, and above those that {@link KeyConditions} and the evaluator use. */
     private static final int FIRST_SYMBOL_ID = Integer.MIN_VALUE / 2;
@@ -46,6 +52,7 @@ public final class ProjectionScan {
     private final KeyConditions keys;
     private final Predicate<ZoneId> sessionZoneTest;
     private final List<Symbol> symbols = new ArrayList<>();
+    private final Map<Integer, ColumnDefinition> groupColumnsByIndex = new LinkedHashMap<>();
 
     ProjectionScan(Plan.TableScan scan, List<Expression> conditions, ProjectionLayout layout, BoundIndex entries) {
         this.scan = scan;
@@ -60,6 +67,11 @@ public final class ProjectionScan {
                     value instanceof Expression.Column(Symbol symbol)
                             ? symbol
                             : new Symbol(FIRST_SYMBOL_ID + symbols.size(), value.type()));
+        }
+        for (int columnIndex : Iterables.concat(getShape().groupings())) {
+            if (entries.keys().get(columnIndex) instanceof Expression.Column(Symbol symbol)) {
+                groupColumnsByIndex.put(columnIndex, Objects.requireNonNull(ScanColumns.findColumn(scan, symbol)));
+            }
         }
     }
 
@@ -123,9 +135,21 @@ public final class ProjectionScan {
                 this,
                 reader,
                 findPrefixes(keys.addExpressionBounds(columnBounds, execution)),
+                findGroupValues(columnBounds),
                 range == null ? Long.MIN_VALUE : range.minimum(),
                 range == null ? Long.MAX_VALUE : range.maximum(),
                 range == null && !getTimeColumn().notNull());
+    }
+
+    private List<ProjectionReader.GroupValues> findGroupValues(ScanBounds bounds) {
+        List<ProjectionReader.GroupValues> groupValues = new ArrayList<>(0);
+        groupColumnsByIndex.forEach((columnIndex, column) -> {
+            RowBatch values = bounds.probes().isEmpty() ? null : bounds.findValues(List.of(column));
+            if (values != null && values.rowCount() <= MAX_GROUP_VALUE_COUNT) {
+                groupValues.add(new ProjectionReader.GroupValues(columnIndex, values.getColumn(0)));
+            }
+        });
+        return groupValues;
     }
 
     private RowBatch findPrefixes(ScanBounds bounds) {

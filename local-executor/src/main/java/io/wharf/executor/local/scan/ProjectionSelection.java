@@ -25,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  * that is an exact range of the time column.
  *
  * @param prefixes see {@link ProjectionReader.Selection#prefixes}
+ * @param groupValues the values to which conditions restrict group columns. Totals by such a column omit the others
  * @param maximumTime inclusive
  */
 public record ProjectionSelection(
         ProjectionScan scan,
         ProjectionReader reader,
         RowBatch prefixes,
+        List<ProjectionReader.GroupValues> groupValues,
         long minimumTime,
         long maximumTime,
         boolean includesNullTimes) {
@@ -58,12 +60,19 @@ public record ProjectionSelection(
     }
 
     public ProjectionSelection restrictTimes(long newMinimumTime, boolean newIncludesNullTimes) {
-        return new ProjectionSelection(scan, reader, prefixes, newMinimumTime, maximumTime, newIncludesNullTimes);
+        return new ProjectionSelection(
+                scan, reader, prefixes, groupValues, newMinimumTime, maximumTime, newIncludesNullTimes);
     }
 
     public ProjectionSelection selectPrefix(int prefixIndex) {
         return new ProjectionSelection(
-                scan, reader, prefixes.gather(new int[] {prefixIndex}, 1), minimumTime, maximumTime, includesNullTimes);
+                scan,
+                reader,
+                prefixes.gather(new int[] {prefixIndex}, 1),
+                groupValues,
+                minimumTime,
+                maximumTime,
+                includesNullTimes);
     }
 
     /** Returns the same entries, with the values of all prefix columns. */
@@ -75,7 +84,8 @@ public record ProjectionSelection(
             RowBatch totals = readTotals(new long[] {minimumTime}, prefixColumns, List.of(), execution);
             values.addGroups(totals.selectColumns(Lists.transform(prefixColumns, column -> column + 1)));
         }
-        return new ProjectionSelection(scan, reader, values.getKeys(), minimumTime, maximumTime, includesNullTimes);
+        return new ProjectionSelection(
+                scan, reader, values.getKeys(), groupValues, minimumTime, maximumTime, includesNullTimes);
     }
 
     /** Returns the exact number of rows, from stored totals. */
@@ -97,7 +107,13 @@ public record ProjectionSelection(
         ProjectionReader.Selection selection = divideTimes(intervalStarts);
         return execution.callProjectionRead(() -> CancellationPoints.runCancellable(
                 () -> execution.addProjectionWork(ENTRIES_PER_CHECK),
-                () -> reader.readTotals(selection, groupColumnIndexes, measures)));
+                () -> reader.readTotals(
+                        selection,
+                        groupColumnIndexes,
+                        measures,
+                        groupValues.stream()
+                                .filter(values -> groupColumnIndexes.contains(values.columnIndex()))
+                                .toList())));
     }
 
     /**

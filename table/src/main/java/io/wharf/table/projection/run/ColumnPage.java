@@ -24,7 +24,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encoded rows, whose columns are decoded on demand. Leaves, nodes and totals all consist of such pages. One thread uses an instance. */
-final class ColumnPage {
+final class ColumnPage implements ColumnSource {
     // The first byte of a column.
     private static final int INTEGERS = 0;
     private static final int NULLABLE_INTEGERS = 1;
@@ -33,9 +33,14 @@ final class ColumnPage {
 
     private final List<SqlType> types;
     private final ByteBuffer content;
+    private final int storedRowCount;
+    private final int firstRow;
     private final int rowCount;
     private final int[] offsets;
     private final @Nullable ColumnVector[] columns;
+
+    /** For a column with a dictionary, that and the code of each row. */
+    private final @Nullable Selected[] dictionaries;
 
     /** Reads the page at the position of {@code content}, which is from {@link #wrapContent}, and advances the position past it. */
     ColumnPage(ByteBuffer content, List<SqlType> types) {
@@ -43,6 +48,8 @@ final class ColumnPage {
         this.content = content.duplicate();
         ByteReader reader = new ByteReader(content);
         rowCount = (int) reader.readVarint();
+        storedRowCount = rowCount;
+        firstRow = 0;
         int columnCount = (int) reader.readVarint();
         if (columnCount != types.size()) {
             throw new WharfException(
@@ -58,6 +65,23 @@ final class ColumnPage {
             offsets[index] += start;
         }
         columns = new ColumnVector[columnCount];
+        dictionaries = new Selected[columnCount];
+    }
+
+    private ColumnPage(ColumnPage page, int start, int end) {
+        types = page.types;
+        content = page.content;
+        offsets = page.offsets;
+        storedRowCount = page.storedRowCount;
+        firstRow = page.firstRow + start;
+        rowCount = end - start;
+        columns = new ColumnVector[types.size()];
+        dictionaries = new Selected[types.size()];
+    }
+
+    /** Returns the rows from {@code start} to before {@code end}, whose columns are decoded without the other rows. */
+    ColumnPage sliceRows(int start, int end) {
+        return end - start == rowCount ? this : new ColumnPage(this, start, end);
     }
 
     /** Returns the remaining bytes of {@code content}, which end with {@link BitPacking#PADDING_BYTES}, in a buffer with an array. */
@@ -82,6 +106,42 @@ final class ColumnPage {
         return column;
     }
 
+    @Override
+    public ColumnVector apply(int index) {
+        return getColumn(index);
+    }
+
+    @Override
+    public Selected selectRows(int columnIndex, int[] rows, int count) {
+        if (content.get(offsets[columnIndex]) != DICTIONARY) {
+            return new Selected(getColumn(columnIndex), rows);
+        }
+        Selected dictionary = getDictionary(columnIndex);
+        int[] codes = new int[count];
+        for (int index = 0; index < count; index++) {
+            codes[index] = dictionary.rows()[rows[index]];
+        }
+        return new Selected(dictionary.values(), codes);
+    }
+
+    private Selected getDictionary(int index) {
+        Selected dictionary = dictionaries[index];
+        if (dictionary == null) {
+            long[] values = readIntegers(new ByteReader(content.position(offsets[index] + 1)));
+            int[] codes = new int[rowCount];
+            for (int row = 0; row < rowCount; row++) {
+                codes[row] = (int) values[row];
+            }
+            dictionary = new Selected(decodeRowBatch(types.get(index), offsets[index + 1]), codes);
+            dictionaries[index] = dictionary;
+        }
+        return dictionary;
+    }
+
+    private long[] readIntegers(ByteReader reader) {
+        return IntegerPacking.readValues(reader, storedRowCount, firstRow, firstRow + rowCount);
+    }
+
     long[] getLongs(int index) {
         return ((LongVector) getColumn(index)).getValues();
     }
@@ -99,19 +159,18 @@ final class ColumnPage {
         ByteReader reader = new ByteReader(content.position(offsets[index]));
         int encoding = content.get();
         if (encoding == ROW_BATCH) {
-            return decodeRowBatch(type, offsets[index + 1]);
+            ColumnVector stored = decodeRowBatch(type, offsets[index + 1]);
+            return rowCount == storedRowCount
+                    ? stored
+                    : stored.gather(Indexes.createRange(firstRow, firstRow + rowCount), rowCount);
+        } else if (encoding == DICTIONARY) {
+            Selected dictionary = getDictionary(index);
+            return dictionary.values().gather(dictionary.rows(), rowCount);
         }
-        long[] values = IntegerPacking.readValues(reader, rowCount);
-        if (encoding == DICTIONARY) {
-            int[] codes = new int[rowCount];
-            for (int row = 0; row < rowCount; row++) {
-                codes[row] = (int) values[row];
-            }
-            return decodeRowBatch(type, offsets[index + 1]).gather(codes, rowCount);
-        }
+        long[] values = readIntegers(reader);
         boolean[] nulls = null;
         if (encoding == NULLABLE_INTEGERS) {
-            long[] flags = IntegerPacking.readValues(reader, rowCount);
+            long[] flags = readIntegers(reader);
             nulls = new boolean[rowCount];
             for (int row = 0; row < rowCount; row++) {
                 nulls[row] = flags[row] != 0;

@@ -30,7 +30,7 @@ final class GroupIndex {
         long sizeBytes = 0;
         for (Level level : levels) {
             sizeBytes +=
-                    20L * level.codes.length + (level.dictionary == null ? 0 : 3 * level.dictionary.getSizeBytes());
+                    28L * level.codes.length + (level.dictionary == null ? 0 : 3 * level.dictionary.getSizeBytes());
         }
         return sizeBytes;
     }
@@ -106,7 +106,21 @@ final class GroupIndex {
             dictionary = type.getVectorKind() == VectorKind.LONG ? null : new ValueCodes(type);
         }
 
+        /** For the small codes with the parent 0, a number plus one, or 0 if it is unknown. */
+        private int[] numbersByCode = new int[64];
+
         int findNumber(int parent, long code) {
+            if (parent != 0 || code < 0 || code >= numbersByCode.length) {
+                return searchNumber(parent, code);
+            }
+            if (numbersByCode[(int) code] == 0) {
+                int number = searchNumber(parent, code);
+                numbersByCode[(int) code] = number + 1;
+            }
+            return numbersByCode[(int) code] - 1;
+        }
+
+        private int searchNumber(int parent, long code) {
             int mask = slots.length - 1;
             for (int slot = computeSlot(parent, code); ; slot = (slot + 1) & mask) {
                 int number = slots[slot] - 1;
@@ -133,6 +147,7 @@ final class GroupIndex {
                 parents = Arrays.copyOf(parents, capacity);
                 codes = Arrays.copyOf(codes, capacity);
                 slots = new int[2 * capacity];
+                numbersByCode = Arrays.copyOf(numbersByCode, 2 * capacity);
                 for (int number = 0; number < size; number++) {
                     int newSlot = computeSlot(parents[number], codes[number]);
                     while (slots[newSlot] != 0) {

@@ -71,28 +71,36 @@ final class IntegerPacking {
         }
     }
 
-    /** The reader's buffer has an array, with {@link BitPacking#PADDING_BYTES} after the values. */
-    static long[] readValues(ByteReader reader, int count) {
+    /** The reader's buffer has an array, with {@link BitPacking#PADDING_BYTES} after the values. Of {@code count} values, it decodes those from {@code start} to before {@code end}. */
+    static long[] readValues(ByteReader reader, int count, int start, int end) {
         int header = Byte.toUnsignedInt(reader.getBuffer().get());
         int width = header & ~DELTA_FLAG;
+        boolean hasDeltas = (header & DELTA_FLAG) != 0;
         long base = reader.readSignedVarint();
-        long[] values = new long[count];
+        long[] values = new long[end - start];
+        int offset = reader.skipBytes(BitPacking.computeByteCount(count, width));
         if (width > 0) {
-            int offset = reader.skipBytes(BitPacking.computeByteCount(count, width));
-            BitPacking.unpackValues(reader.getBuffer(), offset, width, values, 0, count);
+            BitPacking.unpackRange(reader.getBuffer(), offset, width, start, values);
+            base += hasDeltas ? BitPacking.sumValues(reader.getBuffer(), offset, width, 0, start) : 0;
         }
         int exceptionIndex = 0;
         for (long remainingCount = reader.readVarint(); remainingCount > 0; remainingCount--) {
             exceptionIndex += (int) reader.readVarint();
-            values[exceptionIndex] = reader.readSignedVarint();
+            long value = reader.readSignedVarint();
+            if (exceptionIndex >= start && exceptionIndex < end) {
+                values[exceptionIndex - start] = value;
+            } else if (exceptionIndex < start && hasDeltas) {
+                base += value
+                        - BitPacking.sumValues(reader.getBuffer(), offset, width, exceptionIndex, exceptionIndex + 1);
+            }
         }
-        if ((header & DELTA_FLAG) != 0) {
-            for (int index = 0; index < count; index++) {
+        if (hasDeltas) {
+            for (int index = 0; index < values.length; index++) {
                 base += values[index];
                 values[index] = base;
             }
         } else if (base != 0) {
-            for (int index = 0; index < count; index++) {
+            for (int index = 0; index < values.length; index++) {
                 values[index] += base;
             }
         }

@@ -5,6 +5,9 @@ import io.wharf.data.vector.RowStream;
 import io.wharf.table.TableStorage;
 import io.wharf.table.page.PageReader;
 import io.wharf.table.projection.ProjectionReader;
+import io.wharf.table.projection.ProjectionReader.GroupValues;
+import io.wharf.table.projection.ProjectionReader.Selection;
+import io.wharf.table.projection.ProjectionReader.TimeOrder;
 import io.wharf.table.projection.ProjectionShape;
 import io.wharf.table.projection.ProjectionShape.Measure;
 import java.util.List;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunReader implements ProjectionReader {
     private final PageReader pages;
     private final NodeCache nodes;
+    private final SlidingTotals windows;
     private final RunLayout layout;
     private final List<? extends ProjectionRun> runs;
 
@@ -28,6 +32,16 @@ public final class RunReader implements ProjectionReader {
     }
 
     RunReader(PageReader pages, NodeCache nodes, ProjectionShape shape, List<? extends ProjectionRun> runs) {
+        this(pages, nodes, SlidingTotals.SHARED, shape, runs);
+    }
+
+    RunReader(
+            PageReader pages,
+            NodeCache nodes,
+            SlidingTotals windows,
+            ProjectionShape shape,
+            List<? extends ProjectionRun> runs) {
+        this.windows = windows;
         this.pages = pages;
         this.nodes = nodes;
         this.runs = runs;
@@ -40,12 +54,20 @@ public final class RunReader implements ProjectionReader {
     }
 
     @Override
-    public RowBatch readTotals(Selection selection, List<Integer> groupColumnIndexes, List<Measure> measures) {
+    public RowBatch readTotals(
+            Selection selection,
+            List<Integer> groupColumnIndexes,
+            List<Measure> measures,
+            List<GroupValues> groupValues) {
         RunSelection entries = selectEntries(selection);
         TimeRanges times = TimeRanges.create(selection);
-        Totals totals = new Totals(layout, groupColumnIndexes, Aggregate.listAggregates(measures, layout.getTypes()));
+        Totals totals = new Totals(
+                layout,
+                groupColumnIndexes,
+                Aggregate.listAggregates(measures, layout.getTypes()),
+                groupValues.stream().map(GroupFilter::new).toList());
         if (!totals.hasExtremes()) {
-            entries.addSignedEntries(times, totals);
+            windows.addSignedEntries(entries, times, totals);
         } else if (TotalsScan.hasStoredTotals(layout, totals)) {
             ExtremeSearch.resolveExtremes(entries, times, totals, entries.addSignedEntries(times, totals));
         } else {

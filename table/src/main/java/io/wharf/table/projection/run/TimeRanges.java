@@ -20,6 +20,22 @@ record TimeRanges(List<Range> ranges, int nullTag) {
 
     /** Includes both of its bounds. */
     record Range(long first, long last, int tag) {
+        double measureLength() {
+            return UnsignedLong.fromLongBits(last - first).doubleValue() + 1;
+        }
+
+        /** Returns the times of this range that are not in {@code other}. */
+        TimeRanges subtractRange(Range other) {
+            List<Range> remainder = new ArrayList<>(2);
+            if (first < other.first) {
+                remainder.add(new Range(first, Math.min(last, other.first - 1), tag));
+            }
+            if (last > other.last) {
+                remainder.add(new Range(Math.max(first, other.last + 1), last, tag));
+            }
+            return new TimeRanges(remainder, NO_TAG);
+        }
+
         /** Returns the intersections of this range with about {@code maxCount} aligned buckets, or fewer. All have its tag. */
         List<Range> splitRange(TimeBuckets buckets, int maxCount) {
             int level = buckets.findDividingLevel(first, last, maxCount);
@@ -125,23 +141,13 @@ record TimeRanges(List<Range> ranges, int nullTag) {
         if (range == null || range.first > last || (range.last < last && overlapsTimes(range.last + 1, last))) {
             return null;
         }
-        List<Range> excess = new ArrayList<>();
-        if (first < range.first) {
-            excess.add(new Range(first, range.first - 1, range.tag));
+        Range cell = new Range(first, last, range.tag);
+        TimeRanges excess = cell.subtractRange(range);
+        double excessLength = 0;
+        for (Range part : excess.ranges) {
+            excessLength += part.measureLength();
         }
-        if (range.last < last) {
-            excess.add(new Range(range.last + 1, last, range.tag));
-        }
-        double excessLength = excess.stream()
-                .mapToDouble(part -> measureLength(part.first, part.last))
-                .sum();
-        return excess.isEmpty() || excessLength > maxShare * measureLength(first, last)
-                ? null
-                : new TimeRanges(excess, NO_TAG);
-    }
-
-    private static double measureLength(long first, long last) {
-        return UnsignedLong.fromLongBits(last - first).doubleValue() + 1;
+        return excessLength == 0 || excessLength > maxShare * cell.measureLength() ? null : excess;
     }
 
     /**

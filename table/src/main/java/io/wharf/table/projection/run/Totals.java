@@ -1,5 +1,7 @@
 package io.wharf.table.projection.run;
 
+import com.google.common.collect.Iterables;
+import io.wharf.common.CancellationPoints;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.Indexes;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Row counts and aggregates by tag and group. As a batch, and as a stored page, totals have the group columns, the row count, and the
@@ -19,9 +22,17 @@ final class Totals {
     private final List<Aggregate> aggregates;
     private final GroupIndex groups;
     private final Accumulator[] accumulators;
+    private final List<GroupFilter> filters;
     private long[] rowCounts = new long[0];
+    private long addedRowCount;
 
     Totals(RunLayout layout, List<Integer> groupColumns, List<Aggregate> aggregates) {
+        this(layout, groupColumns, aggregates, List.of());
+    }
+
+    /** Entries and stored totals count only if {@code filters} accept them. */
+    Totals(RunLayout layout, List<Integer> groupColumns, List<Aggregate> aggregates, List<GroupFilter> filters) {
+        this.filters = filters;
         this.layout = layout;
         this.groupColumns = groupColumns;
         this.aggregates = aggregates;
@@ -55,7 +66,20 @@ final class Totals {
     }
 
     Totals createEmptyCopy() {
-        return new Totals(layout, groupColumns, aggregates);
+        return new Totals(layout, groupColumns, aggregates, filters);
+    }
+
+    /** Returns a value that is equal for two totals of one layout if they compute the same from an entry. */
+    List<Object> describeContent() {
+        return List.of(
+                groupColumns,
+                aggregates,
+                filters.stream().map(GroupFilter::describeValues).toList());
+    }
+
+    /** Returns how many entries and totals were offered so far. */
+    long getAddedRowCount() {
+        return addedRowCount;
     }
 
     List<Integer> getGroupColumns() {
@@ -88,9 +112,13 @@ final class Totals {
                 - ((Accumulator.NullCount) getAccumulator(Aggregate.Kind.NULL_COUNT, columnIndex)).getNullCount(group);
     }
 
-    /** Adds the entries at the first {@code count} of {@code rows}. It overwrites {@code tags}, which has the tag of each. */
-    void addEntries(IntFunction<ColumnVector> columns, long[] counts, int[] rows, int[] tags, int count) {
-        findGroups(index -> columns.apply(groupColumns.get(index)), _ -> rows, tags, count);
+    /** Adds the entries at the first {@code offeredCount} of {@code rows}. It overwrites {@code tags}, which has the tag of each, and with a filter also {@code rows}. */
+    void addEntries(ColumnSource columns, long[] counts, int[] rows, int[] tags, int offeredCount) {
+        int count = filterRows(columns, column -> column, rows, tags, offeredCount);
+        if (count == 0) {
+            return;
+        }
+        numberGroups(index -> columns.selectRows(groupColumns.get(index), rows, count), tags, count);
         addRowCounts(counts, rows, tags, count);
         for (int index = 0; index < accumulators.length; index++) {
             accumulators[index].addValues(
@@ -100,24 +128,37 @@ final class Totals {
 
     /** Adds the totals from row {@code start} to before {@code end}, whose prefix is row {@code prefixRow} of {@code prefixes}. */
     void addTotals(
-            IntFunction<ColumnVector> columns,
-            Mapping mapping,
-            int start,
-            int end,
-            int tag,
-            RowBatch prefixes,
-            int prefixRow) {
+            ColumnSource columns, Mapping mapping, int start, int end, int tag, RowBatch prefixes, int prefixRow) {
         int[] rows = Indexes.createRange(start, end);
         int[] numbers = repeatValue(tag, rows.length);
         int[] sources = mapping.groupColumns;
-        findGroups(
+        int count = filterRows(columns, column -> sources[groupColumns.indexOf(column)], rows, numbers, rows.length);
+        numberGroups(
                 index -> sources[index] < 0
-                        ? prefixes.getColumn(groupColumns.get(index))
-                        : columns.apply(sources[index]),
-                index -> sources[index] < 0 ? repeatValue(prefixRow, rows.length) : rows,
+                        ? new ColumnSource.Selected(
+                                prefixes.getColumn(groupColumns.get(index)), repeatValue(prefixRow, count))
+                        : columns.selectRows(sources[index], rows, count),
                 numbers,
-                rows.length);
-        addStates(columns, mapping, rows, numbers);
+                count);
+        addStates(columns, mapping, count == rows.length ? rows : Arrays.copyOf(rows, count), numbers);
+    }
+
+    /** Adds a result of {@link #buildBatch} of an {@link #createEmptyCopy empty copy}. */
+    void addBatch(RowBatch batch, int tag) {
+        CancellationPoints.reportSteps(batch.rowCount());
+        addTotals(batch::getColumn, createMapping(groupColumns, aggregates), 0, batch.rowCount(), tag, batch, 0);
+    }
+
+    private int filterRows(
+            ColumnSource columns, IntUnaryOperator findSourceColumn, int[] rows, int[] tags, int offeredCount) {
+        addedRowCount += offeredCount;
+        int count = offeredCount;
+        for (GroupFilter filter : filters) {
+            ColumnSource.Selected selected =
+                    columns.selectRows(findSourceColumn.applyAsInt(filter.getColumnIndex()), rows, count);
+            count = filter.retainRows(selected.values(), selected.rows(), rows, tags, count);
+        }
+        return count;
     }
 
     /** Adds each of {@code rows} of some totals to the group at the same index of {@code groupNumbers}. */
@@ -130,11 +171,16 @@ final class Totals {
 
     /** Replaces the tags in {@code numbers} with groups, which it adds if they are new. The functions take the index of a group column. */
     void findGroups(IntFunction<ColumnVector> columns, IntFunction<int[]> rows, int[] numbers, int count) {
+        numberGroups(index -> new ColumnSource.Selected(columns.apply(index), rows.apply(index)), numbers, count);
+    }
+
+    private void numberGroups(IntFunction<ColumnSource.Selected> columns, int[] numbers, int count) {
         if (groupColumns.isEmpty()) {
             groups.applyNoColumns(numbers, count);
         }
         for (int index = 0; index < groupColumns.size(); index++) {
-            groups.applyColumn(index, columns.apply(index), rows.apply(index), numbers, count);
+            ColumnSource.Selected selected = columns.apply(index);
+            groups.applyColumn(index, selected.values(), selected.rows(), numbers, count);
         }
         if (groups.getSize() > rowCounts.length) {
             int capacity = Math.max(groups.getSize(), 2 * rowCounts.length);
@@ -146,12 +192,13 @@ final class Totals {
     }
 
     boolean hasExtremes() {
-        return aggregates.stream().anyMatch(Aggregate::isExtreme);
+        return Iterables.any(aggregates, Aggregate::isExtreme);
     }
 
     /** Subtracts {@code other}, an {@link #createEmptyCopy empty copy} without extremes that was added to, and negates that. */
     void subtractTotals(Totals other) {
         int groupCount = other.getGroupCount();
+        addedRowCount += other.addedRowCount;
         for (int group = 0; group < groupCount; group++) {
             other.rowCounts[group] = -other.rowCounts[group];
         }

@@ -193,7 +193,7 @@ final class TotalsScan {
             case SpanVisit(Part part, ProjectionSpan span, int grouping, int tag) -> {
                 Totals.Mapping mapping = Objects.requireNonNull(mappings[grouping]);
                 ColumnPage page = started.request.getColumns(mapping.types());
-                totals.addTotals(page::getColumn, mapping, 0, page.getRowCount(), tag, part.getKeyBounds(layout), 0);
+                totals.addTotals(page, mapping, 0, page.getRowCount(), tag, part.getKeyBounds(layout), 0);
                 entryCounts[tag] += span.getEntryCount();
             }
             case CellVisit(Part _, Node node, int cell, int grouping, int tag, boolean isSubtracted) -> {
@@ -201,7 +201,7 @@ final class TotalsScan {
                 int start = node.getFirstTotalsRow(cell, grouping);
                 selectTotals(isSubtracted)
                         .addTotals(
-                                started.request.getColumns(mapping.types())::getColumn,
+                                started.request.getColumns(mapping.types()),
                                 mapping,
                                 start,
                                 start + node.getTotalsRowCount(cell, grouping),
@@ -330,8 +330,13 @@ final class TotalsScan {
             entryCounts[tags[index]] += visit.isSubtracted ? -1 : 1;
         }
         if (rowCount > 0) {
+            int firstRow = rows[0];
+            ColumnPage selected = leaf.sliceRows(firstRow, rows[rowCount - 1] + 1);
+            for (int index = 0; index < rowCount; index++) {
+                rows[index] -= firstRow;
+            }
             selectTotals(visit.isSubtracted)
-                    .addEntries(leaf::getColumn, leaf.getLongs(layout.getTypes().size()), rows, tags, rowCount);
+                    .addEntries(selected, selected.getLongs(layout.getTypes().size()), rows, tags, rowCount);
         }
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.BytesVector;
 import io.wharf.data.vector.ColumnVector;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.VectorBuilder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -48,6 +49,15 @@ final class ValueCodes {
 
     /** Returns the codes of the values at the first {@code rowCount} of {@code rows}, and numbers the new ones. */
     long[] findCodes(ColumnVector column, int[] rows, int rowCount) {
+        if (column.size() < rowCount) {
+            // The column is a dictionary. Its unused values may get codes too.
+            long[] dictionaryCodes = findCodes(column, Indexes.createRange(0, column.size()), column.size());
+            long[] codes = new long[rowCount];
+            for (int index = 0; index < rowCount; index++) {
+                codes[index] = dictionaryCodes[rows[index]];
+            }
+            return codes;
+        }
         if (column instanceof BytesVector strings) {
             return findStringCodes(strings, rows, rowCount);
         }

@@ -6,8 +6,9 @@ import io.wharf.table.projection.run.MemoryRun;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,9 @@ record PendingRuns(TableStorage storage, ProjectionLayout layout, PendingList pe
 
     /** The run of one block. Soft, since the memory pool counts only the deltas. Thread-safe. */
     static final class Memo {
-        private final ReentrantLock lock = new ReentrantLock();
+        /** Completes when the thread that computes the run stops. All waiters wake at once, where a lock would pass from one to the next. */
+        private final AtomicReference<@Nullable CompletableFuture<Void>> computation = new AtomicReference<>();
+
         private final AtomicBoolean isScheduled = new AtomicBoolean();
         private volatile @Nullable SoftReference<MemoryRun> run;
 
@@ -72,7 +75,7 @@ record PendingRuns(TableStorage storage, ProjectionLayout layout, PendingList pe
         } else if (!isSorted(block)) {
             listChildren(block).forEach(child -> collectRuns(child, runs, busyBlocks));
             scheduleMerge(block);
-        } else if (block.memo.lock.isLocked()) {
+        } else if (block.memo.computation.get() != null) {
             busyBlocks.add(block);
         } else {
             runs.add(awaitRun(block));
@@ -90,7 +93,15 @@ record PendingRuns(TableStorage storage, ProjectionLayout layout, PendingList pe
 
     /** Computes the run unless another thread does. If that thread fails or is cancelled, the next one starts again. */
     private MemoryRun awaitRun(Block block) {
-        block.memo.lock.lock();
+        CompletableFuture<Void> computation = new CompletableFuture<>();
+        for (CompletableFuture<Void> other;
+                (other = block.memo.computation.compareAndExchange(null, computation)) != null; ) {
+            other.join();
+            MemoryRun run = block.memo.findRun();
+            if (run != null) {
+                return run;
+            }
+        }
         try {
             MemoryRun run = block.memo.findRun();
             if (run == null) {
@@ -104,7 +115,8 @@ record PendingRuns(TableStorage storage, ProjectionLayout layout, PendingList pe
             }
             return run;
         } finally {
-            block.memo.lock.unlock();
+            block.memo.computation.set(null);
+            computation.complete(null);
         }
     }
 

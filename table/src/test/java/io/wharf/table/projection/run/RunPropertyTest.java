@@ -3,14 +3,18 @@ package io.wharf.table.projection.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.wharf.data.ProjectionColumns;
 import io.wharf.data.Values;
+import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.TableStorage;
 import io.wharf.table.TestDatabase;
+import io.wharf.table.projection.ProjectionReader.GroupValues;
 import io.wharf.table.projection.ProjectionReader.Selection;
 import io.wharf.table.projection.ProjectionReader.TimeOrder;
 import io.wharf.table.projection.ProjectionShape;
 import io.wharf.table.projection.ProjectionShape.Measure;
+import io.wharf.table.projection.ProjectionShape.MeasureKind;
 import io.wharf.table.projection.SignedRows;
 import io.wharf.table.proto.ProjectionMergeStep;
 import io.wharf.table.proto.ProjectionRunRecord;
@@ -20,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +33,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -61,6 +68,17 @@ class RunPropertyTest {
             }
             scenario.checkFinalMerge();
         }
+    }
+
+    @Test
+    void slidesWindowsAndFiltersGroups() {
+        SlidingTotals windows = new SlidingTotals(1 << 26, 1);
+        try (TestDatabase database = new TestDatabase(directory)) {
+            for (int seed = 0; seed < SEED_COUNT / 2; seed++) {
+                new Scenario(new Random(seed), database.storage).checkSlidingWindow(windows);
+            }
+        }
+        assertThat(windows.getReuseCount()).isGreaterThan(SEED_COUNT);
     }
 
     private static final class Scenario {
@@ -196,8 +214,79 @@ class RunPropertyTest {
                             .filter(_ -> random.nextInt(4) > 0)
                             .toList()
                     : generator.pickMeasures(shape.columnTypes(), random.nextInt(3));
-            RowBatch totals = createReader().readTotals(selection, groupColumns, measures);
+            compareTotals(createReader(), selection, groupColumns, measures, List.of());
+        }
+
+        void checkSlidingWindow(SlidingTotals windows) {
+            changeRows(4000);
+            Selection selection = createSelection();
+            List<Integer> groupColumns = shape.groupings().isEmpty() || random.nextInt(3) == 0
+                    ? generator.pickColumns(shape.columnTypes().size(), 2)
+                    : generator.pickOne(shape.groupings());
+            boolean hasExtremes = random.nextInt(4) == 0;
+            List<Measure> measures = shape.measures().stream()
+                    .filter(measure ->
+                            hasExtremes || measure.kind() == MeasureKind.COUNT || measure.kind() == MeasureKind.SUM)
+                    .toList();
+            long first = generator.createTime() / 4;
+            long last = Math.max(first + 1, generator.createTime() / 2);
+            Map<ProjectionRunRecord, StoredRun> runsByRecord = new HashMap<>();
+            List<List<GroupValues>> filters = List.of(List.of(), pickGroupValues(groupColumns));
+            for (int step = 0; step < 12; step++) {
+                if (step % 3 == 2) {
+                    changeRows(600);
+                    maintainRuns();
+                }
+                long shift = (last - first) / 64;
+                first += random.nextLong(-shift, shift + 1);
+                last += random.nextLong(-shift, shift + 1);
+                List<ProjectionRun> runs = new ArrayList<>(memoryRuns);
+                storedRuns.forEach(run -> runs.add(runsByRecord.computeIfAbsent(run, StoredRun::new)));
+                long[] bounds = {
+                    first,
+                    selection.timeBounds()[selection.timeBounds().length - 1] == Long.MAX_VALUE ? Long.MAX_VALUE : last
+                };
+                for (List<GroupValues> filter : filters) {
+                    compareTotals(
+                            new RunReader(storage.getPageReader(), NodeCache.SHARED, windows, shape, runs),
+                            new Selection(selection.prefixes(), bounds, selection.includesNullTimes()),
+                            groupColumns,
+                            measures,
+                            filter);
+                }
+            }
+        }
+
+        private List<GroupValues> pickGroupValues(List<Integer> groupColumns) {
+            return groupColumns.stream()
+                    .filter(column -> column > shape.getTimeColumnIndex()
+                            && ProjectionColumns.isKeyType(shape.columnTypes().get(column)))
+                    .map(column -> new GroupValues(
+                            column,
+                            ColumnVector.of(
+                                    shape.columnTypes().get(column),
+                                    Stream.generate(() -> generator.createValue(column))
+                                            .limit(3)
+                                            .filter(Objects::nonNull)
+                                            .toList())))
+                    .toList();
+        }
+
+        private void compareTotals(
+                RunReader reader,
+                Selection selection,
+                List<Integer> groupColumns,
+                List<Measure> measures,
+                List<GroupValues> filters) {
+            RowBatch totals = reader.readTotals(selection, groupColumns, measures, filters);
             Map<Object, List<List<@Nullable Object>>> groups = model.groupRows(selection, groupColumns);
+            for (GroupValues filter : filters) {
+                groups.values()
+                        .removeIf(rows -> IntStream.range(0, filter.values().size())
+                                .noneMatch(index -> Objects.equals(
+                                        filter.values().getValue(index),
+                                        rows.getFirst().get(filter.columnIndex()))));
+            }
             int keyCount = 1 + groupColumns.size();
             for (int index = 0; index < totals.rowCount(); index++) {
                 List<@Nullable Object> total = totals.getRow(index);
