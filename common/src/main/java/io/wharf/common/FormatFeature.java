@@ -20,6 +20,8 @@ public enum FormatFeature {
 
     GROUP_MERGES(7, "merging the runs of a write on the nodes of its group"),
 
+    SPARSE_PARTS(7, "sending the runs of a primary key to the parts of a write"),
+
     PAGE_READS(7, "reading pages of several objects in one request"),
 
     POINT_RESERVATIONS(7, "reserving a table for each batch of point writes"),

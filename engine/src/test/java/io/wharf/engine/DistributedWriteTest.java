@@ -81,14 +81,28 @@ class DistributedWriteTest extends EngineTestBase {
         compareWithOneNode(description, sql);
     }
 
+    @Test
+    void dividesASmallSourceWhoseKeysAreInOneFile() {
+        local.execute("INSERT INTO target SELECT n, 1 FROM generate_series(40001, 60000) n");
+        compareWithOneNode(
+                "of the source", "UPDATE target SET v = n FROM generate_series(39001, 39550) n WHERE id = n");
+        assertThat(remote.query("EXPLAIN UPDATE target SET v = n FROM generate_series(1, 200) n WHERE id = n"))
+                .noneMatch(line -> line.contains("Distributed"));
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
             value = {
                 "sorting 2 inputs|" + MERGE,
                 "sorting 2 inputs|INSERT INTO target SELECT * FROM source ON CONFLICT DO NOTHING",
-                "sorting 1 input|MERGE INTO target t USING (SELECT n AS id, 1 AS v, 'new' AS code FROM generate_series(2, 50000, 50) n) s ON t.id = s.id"
-                        + UPSERT_CLAUSES
+                "of the source, after sorting 1 input|MERGE INTO target t USING (SELECT n AS id, 1 AS v, 'new' AS code FROM generate_series(2, 50000, 50) n) s ON t.id = s.id"
+                        + UPSERT_CLAUSES,
+                "range, after sorting 1 input|MERGE INTO target t USING (SELECT n AS id, 1 AS v, 'new' AS code FROM generate_series(2, 50000, 12) n) s ON t.id = s.id"
+                        + UPSERT_CLAUSES,
+                "of the source|INSERT INTO target SELECT n * 35, n FROM generate_series(2, 1500) n ON CONFLICT (id) DO UPDATE SET v = target.v + excluded.v",
+                "of the source|UPDATE target SET id = -id FROM generate_series(2, 50000, 50) n WHERE id = n",
+                "of the source|DELETE FROM target USING generate_series(1, 1500) n WHERE id = n / 2 * 40"
             })
     void agreesWithOneNodeOnRandomKeys(String description, String sql) {
         for (String table : List.of("target", "source")) {
@@ -109,6 +123,8 @@ class DistributedWriteTest extends EngineTestBase {
                 "21000|MERGE INTO target t USING source s ON t.id = s.id / 4 WHEN MATCHED THEN DELETE",
                 "21000|MERGE INTO accounts t USING source s ON t.id = s.id % 30000 WHEN MATCHED THEN UPDATE SET balance = 0",
                 "21000|INSERT INTO target SELECT -(id % 49000), v FROM source WHERE id % 49000 = 2 ON CONFLICT (id) DO UPDATE SET v = 1",
+                "21000|MERGE INTO target USING generate_series(1, 390) n ON id = least(n, 389) * 100 WHEN MATCHED THEN DELETE",
+                "23505|MERGE INTO target USING generate_series(1, 390) n ON id = -least(n, 389) WHEN NOT MATCHED THEN INSERT VALUES (-least(n, 389), 1)",
                 "23505|INSERT INTO target SELECT -(n % 49999), 1 FROM generate_series(1, 50000) n",
                 "23505|INSERT INTO target SELECT n, 1 FROM generate_series(40000, 90000) n",
                 "23505|UPDATE target SET id = 39004 WHERE v + id = 2",

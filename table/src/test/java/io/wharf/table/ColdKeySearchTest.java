@@ -4,6 +4,7 @@ import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.ClusterFormat;
 import io.wharf.common.SqlState;
 import io.wharf.data.SqlType;
@@ -20,7 +21,9 @@ import io.wharf.table.index.PrimaryKeyRuns;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableState;
+import io.wharf.table.state.TableSubsets;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.PartAssembler;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -282,6 +285,7 @@ class ColdKeySearchTest {
                 }
             }
         }
+        assertPartFindsKeys(addressesByKey, expectsRuns);
         try (TestDatabase reader = startReader()) {
             for (int newKeyCount : new int[] {1, 100}) {
                 long present = random.longs(0, ROW_COUNT)
@@ -295,6 +299,34 @@ class ColdKeySearchTest {
                         SqlState.UNIQUE_VIOLATION,
                         () -> reader.commitWorkspace(TestDatabase.insertRows(reader.beginTransaction(), rows)));
             }
+        }
+    }
+
+    /** The subset for a part of a distributed write lacks the first file, as if it were pruned. */
+    private void assertPartFindsKeys(Map<Object, Long> addressesByKey, boolean expectsRuns) {
+        try (TestDatabase reader = startReader()) {
+            TableState table = getTable(reader);
+            Segment pruned = table.getSegment(RowIdSpace.BULK.firstId);
+            List<Segment> segments = new ArrayList<>(table.getSegments());
+            segments.remove(pruned);
+            PartAssembler assembler = new PartAssembler(reader.beginTransaction(), TABLE_ID);
+            assembler.storeMemoryRows(table.getDefinition(), segments);
+            TableState subset = TableSubsets.decodeTable(
+                    reader.storage, assembler.encodeSearchedSubset(table.getDefinition(), segments));
+            long[] numbers = new Random(2).longs(2000, 0, ROW_COUNT * 5 / 4).toArray();
+
+            assertThat(PrimaryKeyRuns.findSearchedIndex(subset) != null).isEqualTo(expectsRuns);
+            assertThat(subset.findKeys(createKeys(numbers)))
+                    .isEqualTo(Arrays.stream(numbers)
+                            .map(number ->
+                                    addressesByKey.getOrDefault(kind.createKey.apply(number), TableSnapshot.ABSENT))
+                            .map(address -> address != TableSnapshot.ABSENT
+                                            && table.getSegment(address).equals(pruned)
+                                    ? TableSnapshot.ABSENT
+                                    : address)
+                            .toArray());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new AssertionError(exception);
         }
     }
 

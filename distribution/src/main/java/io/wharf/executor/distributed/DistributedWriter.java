@@ -3,12 +3,16 @@ package io.wharf.executor.distributed;
 import com.google.common.collect.Maps;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.executor.bucket.BucketLoader;
 import io.wharf.executor.bucket.BucketStore;
+import io.wharf.executor.bulk.KeyJoinExecutor;
+import io.wharf.executor.merge.KeyedWrite;
+import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.executor.proto.WriteRequest;
 import io.wharf.executor.proto.WriteResponse;
 import io.wharf.optimizer.pruning.ConstantFolder;
@@ -19,6 +23,7 @@ import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.table.TableStorage;
 import io.wharf.table.write.Workspace;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -36,11 +41,15 @@ public final class DistributedWriter implements WriteSplitter {
     /** A leaf with this many times the rows of all others is divided, even if key ranges are possible too. */
     private static final int DOMINANT_LEAF_RATIO = 32;
 
+    /** A key join whose source would fill fewer parts runs on this node. */
+    private static final int MIN_SPARSE_PART_COUNT = 2;
+
     /** The volatile functions that use no state of the session. */
     private static final Set<String> STATELESS_FUNCTIONS =
             Set.of("random", "gen_random_uuid", "uuidv4", "uuidv7", "clock_timestamp");
 
-    private record Division(String description, Function<RangeJoin.Sorter, List<Part>> partFactory) {}
+    private record Division(
+            String description, boolean searchesKeys, Function<RangeJoin.Sorter, List<Part>> partFactory) {}
 
     private final WriteWorker localWorker;
     private final Supplier<List<ScanPeer>> peerSupplier;
@@ -82,14 +91,31 @@ public final class DistributedWriter implements WriteSplitter {
                 peers.size() + 1,
                 settings.slotCount(),
                 settings.minRowCount());
-        if (planner.countRows(plan) < settings.minRowCount()
-                || !PlanEncoding.canEncode(plan)
-                || isQuickQuery.test(write.changes(), context)) {
+        if (planner.countRows(plan) < settings.minRowCount() || !PlanEncoding.canEncode(plan)) {
             return Optional.empty();
         }
-        return divideLeaf(write, plan, planner, DOMINANT_LEAF_RATIO)
-                .or(() -> RangeJoin.findRangeJoin(plan, planner)
-                        .map(join -> new Division(join.getDescription(), join::createParts)))
+        KeyedWrite keyJoin = PhysicalPlanner.requiresGeneralExecutor(context)
+                ? null
+                : KeyJoinExecutor.findKeyJoin(plan, context.snapshot());
+        long sourceRowCount = keyJoin == null ? Long.MAX_VALUE : planner.countBoundedRows(keyJoin.source());
+        // The test of a query runs it, so the size of a key join's source decides where it is known to be small.
+        if (sourceRowCount < MIN_SPARSE_PART_COUNT * planner.getMinFileRowCount()
+                || ((keyJoin == null
+                                || sourceRowCount >= settings.minRowCount()
+                                || keyJoin.lookup().filtersTarget())
+                        && isQuickQuery.test(write.changes(), context))) {
+            return Optional.empty();
+        }
+        TableStorage storage = localWorker.getStorage();
+        SparseTarget target = keyJoin != null && storage.getClusterFormat().allowsFeature(FormatFeature.SPARSE_PARTS)
+                ? new SparseTarget(keyJoin.lookup().target(), storage)
+                : null;
+        Optional<Division> sparse = Optional.ofNullable(target)
+                .flatMap(_ -> RangeJoin.findRangeJoin(plan, planner, target))
+                .filter(RangeJoin::isSparse)
+                .map(DistributedWriter::divideJoin);
+        return sparse.or(() -> divideLeaf(write, plan, planner, DOMINANT_LEAF_RATIO))
+                .or(() -> RangeJoin.findRangeJoin(plan, planner, null).map(DistributedWriter::divideJoin))
                 .or(() -> divideLeaf(write, plan, planner, 2))
                 .map(division -> new SplitWrite() {
                     @Override
@@ -107,7 +133,8 @@ public final class DistributedWriter implements WriteSplitter {
                                 new TaskScheduler(peers, settings, context.cancellation()),
                                 createClient(peers, context),
                                 RemoteSession.createRequest(context, settings.groupName()));
-                        return coordinator.writeParts(division.partFactory.apply(coordinator), progress);
+                        return coordinator.writeParts(
+                                division.partFactory.apply(coordinator), division.searchesKeys, progress);
                     }
                 });
     }
@@ -124,6 +151,10 @@ public final class DistributedWriter implements WriteSplitter {
                 settings.withSlotCount(store.getReaderCount()));
     }
 
+    private static Division divideJoin(RangeJoin join) {
+        return new Division(join.getDescription(), join.isSparse(), join::createParts);
+    }
+
     /** A statement that skips repeated rows or keys needs all changes of one row or key in one part. */
     private static Optional<Division> divideLeaf(Write write, Plan plan, PartPlanner planner, int minRatio) {
         Predicate<Plan> isAllowed = leaf -> PlanFragments.isRepeatableTree(plan)
@@ -132,7 +163,8 @@ public final class DistributedWriter implements WriteSplitter {
                     case SKIP_REPEATED_ADDRESS -> leaf instanceof Plan.TableScan scan && scan.rowAddress() != null;
                     case SKIP_REPEATED_KEY, FAIL_AS_CARDINALITY_VIOLATION -> false;
                 };
-        return planner.divideLeaf(plan, minRatio, isAllowed).map(parts -> new Division("by input rows", _ -> parts));
+        return planner.divideLeaf(plan, minRatio, isAllowed)
+                .map(parts -> new Division("by input rows", false, _ -> parts));
     }
 
     /** Returns whether {@code plan} reads only tables, and calls a volatile function at most once for each change. */

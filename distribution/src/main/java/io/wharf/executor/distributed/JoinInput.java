@@ -81,6 +81,11 @@ record JoinInput(Plan plan, Expression key) {
                 .allMatch(index -> planner.countRows(selectRange(boundaries, index)) <= maxRowCount);
     }
 
+    /** Returns the number of files that can start a range. */
+    int countFiles(PartPlanner planner) {
+        return listFileStarts(planner).size();
+    }
+
     /** Returns an empty list unless the key is a column of a table. */
     private List<FileStart> listFileStarts(PartPlanner planner) {
         Expression origin = key;

@@ -5,6 +5,7 @@ import io.wharf.optimizer.pruning.FilePruner;
 import io.wharf.optimizer.pruning.ScanConditions;
 import io.wharf.optimizer.rewrite.IntegerSeries;
 import io.wharf.sql.plan.Expression;
+import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
@@ -28,6 +29,7 @@ import java.util.function.Predicate;
  */
 record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, int slotCount, long minRowCount) {
     private static final int MAX_PART_COUNT = 4096;
+    private static final int FILES_PER_MIN_WRITE = 128;
 
     /** Above this, {@link IntegerSeries#countRows} may be inexact. */
     private static final long MAX_SERIES_MAGNITUDE = 1L << 50;
@@ -61,6 +63,14 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
                         .sum();
     }
 
+    /** Like {@link #countRows}, but returns the greatest long if {@code plan} has a cross join or a function, which may yield many more rows. */
+    long countBoundedRows(Plan plan) {
+        boolean mayGrow = PlanFragments.listNodes(plan).stream()
+                .anyMatch(node -> (node instanceof Plan.TableFunction && countSeriesRows(node) == 0)
+                        || (node instanceof Plan.Join join && join.condition().equals(Expressions.TRUE)));
+        return mayGrow ? Long.MAX_VALUE : countRows(plan);
+    }
+
     /**
      * Returns the number of parts for {@code dividedRowCount} rows, if each part also reads {@code repeatedRowCount}. Two
      * parts for each slot even out the nodes' speeds, and the upper limit on a part's rows bounds its memory.
@@ -70,6 +80,17 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
                 dividedRowCount / (2L * nodeCount * slotCount), Math.ceilDiv(minRowCount, 4), 2 * minRowCount);
         long affordableCount = Math.max(nodeCount, dividedRowCount / Math.max(1, repeatedRowCount));
         return Math.clamp(Math.min(Math.ceilDiv(dividedRowCount, partRowCount), affordableCount), 1, MAX_PART_COUNT);
+    }
+
+    /** Returns the fewest rows of a sorted file, and so of the source of a part that looks up keys. */
+    long getMinFileRowCount() {
+        return Math.max(1, minRowCount / FILES_PER_MIN_WRITE);
+    }
+
+    /** Returns the number of parts that look up the keys of {@code sourceRowCount} rows. Each part writes a file, so they are few. */
+    int countSparseParts(long sourceRowCount) {
+        long partCount = Math.min(sourceRowCount / getMinFileRowCount(), (long) nodeCount * slotCount);
+        return Math.clamp(Math.max(partCount, sourceRowCount / Math.ceilDiv(minRowCount, 4)), 1, MAX_PART_COUNT);
     }
 
     /**

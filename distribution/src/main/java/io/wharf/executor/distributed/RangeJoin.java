@@ -26,6 +26,9 @@ final class RangeJoin {
     /** An input with at most this fraction of the other's rows is read by every part instead of being sorted. */
     private static final int SMALL_INPUT_DIVISOR = 8;
 
+    /** Each task that sorts only the matching rows holds all keys of the other input. Those may have the rows of this many small parts. */
+    private static final int MAX_FILTER_PART_COUNT = 4;
+
     private static final Set<TypeKind> KEY_KINDS = Set.of(
             TypeKind.SMALLINT,
             TypeKind.INTEGER,
@@ -55,6 +58,8 @@ final class RangeJoin {
         CLUSTERED,
         /** Each part reads all files. */
         REPEATED,
+        /** Each part looks up its keys in the files that overlap its range, which may be all. */
+        SEARCHED,
         SORTED
     }
 
@@ -62,30 +67,51 @@ final class RangeJoin {
 
     private final Plan plan;
     private final Plan.Join join;
+
+    /** Whether the parts divide the source, and look up its keys in the target. */
+    private final boolean isSparse;
+
     private final int rangeCount;
     private final Side left;
     private final Side right;
 
-    private RangeJoin(Plan plan, Plan.Join join, JoinInput leftInput, JoinInput rightInput, PartPlanner planner) {
+    private RangeJoin(
+            Plan plan,
+            Plan.Join join,
+            JoinInput leftInput,
+            JoinInput rightInput,
+            PartPlanner planner,
+            @Nullable SparseTarget target) {
         this.plan = plan;
         this.join = join;
         long leftRowCount = planner.countRows(leftInput.plan());
         long rightRowCount = planner.countRows(rightInput.plan());
-        this.rangeCount = planner.countParts(leftRowCount + rightRowCount, 0);
+        boolean targetIsLeft = target != null && join.left().equals(target.scan());
+        long sourceRowCount = targetIsLeft ? rightRowCount : leftRowCount;
+        this.isSparse = target != null
+                && (targetIsLeft || join.right().equals(target.scan()))
+                && target.isWorthSearching(targetIsLeft ? leftInput : rightInput, sourceRowCount, planner);
+        this.rangeCount = isSparse
+                ? planner.countSparseParts(sourceRowCount)
+                : planner.countParts(leftRowCount + rightRowCount, 0);
         this.left = new Side(
                 leftInput,
                 leftRowCount,
-                chooseAccess(leftInput, leftRowCount <= rightRowCount / SMALL_INPUT_DIVISOR, planner),
+                isSparse && targetIsLeft
+                        ? Access.SEARCHED
+                        : chooseAccess(leftInput, leftRowCount <= rightRowCount / SMALL_INPUT_DIVISOR, planner),
                 join.kind() == Plan.JoinKind.LEFT || join.kind() == Plan.JoinKind.FULL);
         this.right = new Side(
                 rightInput,
                 rightRowCount,
-                chooseAccess(rightInput, rightRowCount <= leftRowCount / SMALL_INPUT_DIVISOR, planner),
+                isSparse && !targetIsLeft
+                        ? Access.SEARCHED
+                        : chooseAccess(rightInput, rightRowCount <= leftRowCount / SMALL_INPUT_DIVISOR, planner),
                 join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL);
     }
 
-    /** Returns the division of {@code plan} that sorts the fewest rows, or empty if it has no join that can be divided. */
-    static Optional<RangeJoin> findRangeJoin(Plan plan, PartPlanner planner) {
+    /** Returns the division of {@code plan} that sorts the fewest rows, or empty if it has no join that can be divided. {@code target} is present for a key join. */
+    static Optional<RangeJoin> findRangeJoin(Plan plan, PartPlanner planner, @Nullable SparseTarget target) {
         List<Plan> path = PlanFragments.listRowwiseNodes(plan);
         Plan below = path.isEmpty() ? plan : Plans.getInputs(path.getLast()).getFirst();
         if (!(below instanceof Plan.Join join) || join.lateral() || !hasSmallSubqueries(plan, join, planner)) {
@@ -109,7 +135,8 @@ final class RangeJoin {
                                 join,
                                 new JoinInput(leftPlan, keys.getFirst()),
                                 new JoinInput(rightPlan, keys.getLast()),
-                                planner));
+                                planner,
+                                target));
                     }
                 }
             }
@@ -119,11 +146,16 @@ final class RangeJoin {
                 .min(Comparator.comparingLong(RangeJoin::countSortedRows));
     }
 
+    boolean isSparse() {
+        return isSparse;
+    }
+
     String getDescription() {
         long sortedCount = Stream.of(left, right)
                 .filter(side -> side.access == Access.SORTED)
                 .count();
         return "by key range"
+                + (isSparse ? " of the source" : "")
                 + (sortedCount == 0 ? "" : sortedCount == 1 ? ", after sorting 1 input" : ", after sorting 2 inputs");
     }
 
@@ -140,13 +172,13 @@ final class RangeJoin {
         for (Side side : List.of(smaller, larger)) {
             if (side.access == Access.REPEATED) {
                 repeatedRowCount += side.rowCount;
-            } else {
+            } else if (side.access != Access.SEARCHED) {
                 divided.add(side.input);
                 dividedRowCount += side.rowCount;
             }
         }
-        List<Expression.Constant> boundaries =
-                JoinInput.chooseBoundaries(divided, planner.countParts(dividedRowCount, repeatedRowCount), planner);
+        List<Expression.Constant> boundaries = JoinInput.chooseBoundaries(
+                divided, isSparse ? rangeCount : planner.countParts(dividedRowCount, repeatedRowCount), planner);
         JoinInput leftInput = (leftIsSmaller ? smaller : larger).input;
         JoinInput rightInput = (leftIsSmaller ? larger : smaller).input;
         List<Part> parts = new ArrayList<>();
@@ -178,10 +210,11 @@ final class RangeJoin {
         if (!PlanFragments.isRepeatableTree(input.plan())) {
             return Access.SORTED;
         }
-        if (input.isClustered(rangeCount, planner)) {
+        // The source of a sparse write alone supplies the boundaries, which are the starts of its files.
+        if (input.isClustered(rangeCount, planner) && (!isSparse || input.countFiles(planner) >= rangeCount)) {
             return Access.CLUSTERED;
         }
-        return isSmall ? Access.REPEATED : Access.SORTED;
+        return isSmall && !isSparse ? Access.REPEATED : Access.SORTED;
     }
 
     /** The conditions of a cross join may be above the input, so storing it could store the whole product. */
@@ -205,7 +238,11 @@ final class RangeJoin {
             return side;
         }
         Plan rows = side.input.plan();
-        if (smaller != null && !side.preserved && smaller.rowCount <= side.rowCount / SMALL_INPUT_DIVISOR) {
+        if (smaller != null
+                && !side.preserved
+                && smaller.rowCount <= side.rowCount / SMALL_INPUT_DIVISOR
+                && smaller.rowCount
+                        <= MAX_FILTER_PART_COUNT * sorter.getPlanner().minRowCount()) {
             Plan keys = new Plan.Project(smaller.input.plan(), List.of(createKeyAssignment(smaller)));
             rows = new Plan.Filter(
                     rows,

@@ -94,9 +94,10 @@ final class WriteCoordinator implements RangeJoin.Sorter {
         List<TaskScheduler.Task<WriteResponse>> tasks = new ArrayList<>();
         for (Part part : parts) {
             long fileRowCount = Math.max(
-                    planner.minRowCount() / 128, part.countTableRows() / ((long) FILES_PER_RANGE * rangeCount));
+                    planner.getMinFileRowCount(), part.countTableRows() / ((long) FILES_PER_RANGE * rangeCount));
             tasks.add(createTask(
                     part.withPlan(insertSortedRows(part.plan(), key)),
+                    false,
                     () -> createRequest(Write.Kind.INSERT, Write.RepeatPolicy.FAIL)
                             .setTarget(assembler.encodeTarget(table, List.of()))
                             .setFileRowCount(Math.clamp(fileRowCount, 1, Integer.MAX_VALUE))));
@@ -107,11 +108,12 @@ final class WriteCoordinator implements RangeJoin.Sorter {
         return new Plan.TableScan(table, symbols, null);
     }
 
-    /** Runs {@code parts}, whose plans yield changes, and checks the primary key across all of them. */
-    WriteSplitter.Result writeParts(List<Part> parts, LongConsumer progress) {
+    /** Runs {@code parts}, whose plans yield changes, and checks the primary key across all of them. With {@code searchesKeys}, they get its runs. */
+    WriteSplitter.Result writeParts(List<Part> parts, boolean searchesKeys, LongConsumer progress) {
         List<TaskScheduler.Task<WriteResponse>> tasks = parts.stream()
                 .map(part -> createTask(
                         part,
+                        searchesKeys,
                         () -> createRequest(write)
                                 .setTarget(assembler.encodeTarget(write.table(), listDeletableSegments(part)))))
                 .toList();
@@ -153,7 +155,7 @@ final class WriteCoordinator implements RangeJoin.Sorter {
         // Each node checks the files that it wrote, whose key indexes it has cached.
         List<TaskScheduler.Task<WriteResponse>> checks = new ArrayList<>();
         partIndexesByNodeId.forEach((nodeId, partIndexes) -> assembler
-                .prepareKeyCheck(partIndexes)
+                .prepareKeyCheck(partIndexes, write.replacesKeys())
                 .ifPresent(check -> checks.add(createRequestTask(
                         nodeId,
                         () -> createRequest(write)
@@ -223,7 +225,8 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                 (System.nanoTime() - startNanos) / 1_000_000);
     }
 
-    private TaskScheduler.Task<WriteResponse> createTask(Part part, Supplier<WriteRequest.Builder> requestFactory) {
+    private TaskScheduler.Task<WriteResponse> createTask(
+            Part part, boolean searchesKeys, Supplier<WriteRequest.Builder> requestFactory) {
         part.tables().forEach(assembler::storeMemoryRows);
         List<String> nodeIds = scheduler.getNodeIds();
         return createRequestTask(
@@ -233,7 +236,10 @@ final class WriteCoordinator implements RangeJoin.Sorter {
                 () -> {
                     PartRequest.Builder query = queryTemplate.toBuilder().setPlan(PlanEncoding.encodePlan(part.plan()));
                     part.tables()
-                            .forEach((table, segments) -> query.addTables(assembler.encodeSubset(table, segments)));
+                            .forEach((table, segments) -> query.addTables(
+                                    searchesKeys
+                                            ? assembler.encodeSearchedSubset(table, segments)
+                                            : assembler.encodeSubset(table, segments)));
                     return requestFactory.get().setQuery(query).build();
                 });
     }

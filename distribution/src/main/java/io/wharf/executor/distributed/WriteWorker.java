@@ -6,6 +6,7 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
 import io.wharf.data.SessionContext;
+import io.wharf.data.vector.Indexes;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ChangeWriter;
@@ -108,13 +109,24 @@ public final class WriteWorker {
 
     private static void applyChanges(
             RowStream changes, ChangeWriter writer, int fileRowCount, Cancellation cancellation) {
-        long endedRowCount = 0;
+        int unendedRowCount = 0;
         for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
             cancellation.throwIfCancelled();
-            var _ = writer.applyBatch(batch);
-            if (fileRowCount > 0 && writer.getRowCount() - endedRowCount >= fileRowCount) {
-                writer.getTableWriter().endFile();
-                endedRowCount = writer.getRowCount();
+            if (fileRowCount == 0) {
+                var _ = writer.applyBatch(batch);
+                continue;
+            }
+            for (int start = 0; start < batch.rowCount(); ) {
+                int count = Math.min(batch.rowCount() - start, fileRowCount - unendedRowCount);
+                var _ = writer.applyBatch(
+                        count == batch.rowCount()
+                                ? batch
+                                : batch.gather(Indexes.createRange(start, start + count), count));
+                start += count;
+                unendedRowCount = (unendedRowCount + count) % fileRowCount;
+                if (unendedRowCount == 0) {
+                    writer.getTableWriter().endFile();
+                }
             }
         }
     }

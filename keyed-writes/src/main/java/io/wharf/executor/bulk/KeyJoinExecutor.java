@@ -1,6 +1,7 @@
 package io.wharf.executor.bulk;
 
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.common.memory.MemoryAccount;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
@@ -19,6 +20,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -55,6 +57,14 @@ public final class KeyJoinExecutor implements AutoCloseable {
 
     private static final int MAX_SMALL_SOURCE_ROW_COUNT = 2_000_000;
 
+    /** With a source of this part of the target's rows, a scan of the target costs more than waiting for a permit. */
+    private static final int MIN_TARGET_ROWS_PER_SPARSE_ROW = 100;
+
+    /** The holder of a permit may be waiting for the write admission that the waiter holds. */
+    private static final Duration SPARSE_JOIN_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration PERMIT_POLL_PERIOD = Duration.ofMillis(10);
+
     /** The next window is read while the last tasks of the previous one run. */
     private static final int WINDOWS_PER_QUERY = 2;
 
@@ -87,15 +97,8 @@ public final class KeyJoinExecutor implements AutoCloseable {
     public @Nullable KeyJoinQuery compileKeyJoin(Plan original, QueryExecutor executor) {
         Plan plan = deferConversions(original);
         Plan changes = plan instanceof Plan.With with ? with.input() : plan;
-        KeyedWrite write = KeyedWrite.analyzePlan(changes, false);
-        if (write == null || !write.lookup().hasVariableKey() || !hasUnboundedRows(write.source())) {
-            return null;
-        }
-        KeyedWrite.Lookup lookup = write.lookup();
-        // The key is computed for every source row, even where the residual would have kept it from raising an error.
-        if (!Expressions.isRepeatable(lookup.residual())
-                || (!lookup.residual().equals(Expressions.TRUE)
-                        && lookup.keys().stream().anyMatch(Fallibility::mayRejectInput))) {
+        KeyedWrite write = findKeyedWrite(changes);
+        if (write == null) {
             return null;
         }
         MergeOperator merge = new MergeOperator(write, executor);
@@ -106,8 +109,33 @@ public final class KeyJoinExecutor implements AutoCloseable {
                 plan,
                 merge,
                 Suppliers.memoize(() -> executor.prepareBulkQuery(source)),
-                hasKeyList || lookup.filtersTarget(),
+                hasKeyList || write.lookup().filtersTarget(),
                 this);
+    }
+
+    /** Returns null unless {@code changes} joins a source to its target, and runs as a key join on {@code snapshot} if its tables are large. */
+    public static @Nullable KeyedWrite findKeyJoin(Plan changes, DatabaseSnapshot snapshot) {
+        KeyedWrite write = RowProgram.findInput(changes) instanceof Plan.Join ? findKeyedWrite(changes) : null;
+        return write != null
+                        && SegmentColumns.allowRandomAccess(snapshot.getTable(
+                                        write.lookup().target().table().id())
+                                .getSegments())
+                ? write
+                : null;
+    }
+
+    private static @Nullable KeyedWrite findKeyedWrite(Plan changes) {
+        KeyedWrite write = KeyedWrite.analyzePlan(changes, false);
+        if (write == null || !write.lookup().hasVariableKey() || !hasUnboundedRows(write.source())) {
+            return null;
+        }
+        KeyedWrite.Lookup lookup = write.lookup();
+        // The key is computed for every source row, even where the residual would have kept it from raising an error.
+        return Expressions.isRepeatable(lookup.residual())
+                        && (lookup.residual().equals(Expressions.TRUE)
+                                || lookup.keys().stream().noneMatch(Fallibility::mayRejectInput))
+                ? write
+                : null;
     }
 
     /** Moves the columns of the source above the join if one divides or converts, since the write may skip the rows on which that fails. */
@@ -140,8 +168,12 @@ public final class KeyJoinExecutor implements AutoCloseable {
     /** Returns null if the node already runs the equivalent of {@link #MAX_RUNNING_COUNT} large joins, or the memory pool has no room for another. */
     @Nullable
     RowStream tryStartJoin(MergeOperator merge, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
-        int permitCount = countPermits(merge, context.snapshot());
-        if (!permits.tryAcquire(permitCount)) {
+        long targetRowCount =
+                context.snapshot().getTable(merge.getTarget().table().id()).getRowCount();
+        long sourceRowCount = countSourceRows(merge, context.snapshot());
+        int permitCount = countPermits(merge, sourceRowCount, targetRowCount);
+        boolean isSparse = sourceRowCount <= targetRowCount / MIN_TARGET_ROWS_PER_SPARSE_ROW;
+        if (!tryAcquirePermits(permitCount, isSparse ? SPARSE_JOIN_TIMEOUT : Duration.ZERO, context)) {
             return null;
         }
         long maxWindowBytes = Math.max(1, settings.maxWindowBytes * permitCount / SMALL_JOIN_DIVISOR);
@@ -165,14 +197,29 @@ public final class KeyJoinExecutor implements AutoCloseable {
         }
     }
 
-    /** A join takes the permits that its windows can fill, or one if its source has few rows, and at most an eighth of the target's. */
-    private int countPermits(MergeOperator merge, DatabaseSnapshot snapshot) {
-        long targetRowCount = snapshot.getTable(merge.getTarget().table().id()).getRowCount();
-        long sourceRowCount = Plans.containsNode(
+    private boolean tryAcquirePermits(int permitCount, Duration timeout, ExecutionContext context) {
+        long endNanos = System.nanoTime() + timeout.toNanos();
+        while (!permits.tryAcquire(permitCount)) {
+            context.cancellation().throwIfCancelled();
+            if (System.nanoTime() - endNanos >= 0) {
+                return false;
+            }
+            Uninterruptibles.sleepUninterruptibly(PERMIT_POLL_PERIOD);
+        }
+        return true;
+    }
+
+    /** Returns the rows that the source scans, or the greatest long if it has other inputs. */
+    private static long countSourceRows(MergeOperator merge, DatabaseSnapshot snapshot) {
+        return Plans.containsNode(
                         merge.getSource(),
                         node -> node instanceof Plan.TableFunction || node instanceof Plan.CommonTableScan)
                 ? Long.MAX_VALUE
                 : countScannedRows(merge.getSource(), snapshot);
+    }
+
+    /** A join takes the permits that its windows can fill, or one if its source has few rows, and at most an eighth of the target's. */
+    private int countPermits(MergeOperator merge, long sourceRowCount, long targetRowCount) {
         if (sourceRowCount <= Math.min(MAX_SMALL_SOURCE_ROW_COUNT, targetRowCount / 8)) {
             return 1;
         }

@@ -87,7 +87,7 @@ final class IndexedGeneralQuery implements PreparedQuery {
         Set<Long> largeTableIds = tableIds.stream()
                 .filter(id -> isLarge(context.snapshot().getTable(id)))
                 .collect(Collectors.toSet());
-        if (largeTableIds.isEmpty() || PlannedQuery.requiresGeneralExecutor(context)) {
+        if (largeTableIds.isEmpty() || PhysicalPlanner.requiresGeneralExecutor(context)) {
             return new Run(wholeQuery.get(), context, List.of());
         }
         Variant variant = variantsByLargeTableIds.computeIfAbsent(largeTableIds, this::compileVariant);

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Suppliers;
 import io.wharf.data.TableDefinition;
+import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PhysicalPlan;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
@@ -59,6 +60,10 @@ public final class PhysicalPlanner implements QueryExecutor {
         this.keyJoins = keyJoins;
         this.usesColumnCache = usesColumnCache;
         this.analyticStatistics = analyticStatistics;
+    }
+
+    public static boolean requiresGeneralExecutor(ExecutionContext context) {
+        return "off".equals(context.session().findSetting(ENABLE_LOCAL_EXECUTOR));
     }
 
     /** Returns a planner for rows that are read once: it scans tables on {@code otherGeneral}, not in the column cache. */

@@ -47,7 +47,7 @@ final class PlannedQuery implements PreparedQuery {
 
     @Override
     public RowStream execute(ExecutionContext context) {
-        if (requiresGeneralExecutor(context)) {
+        if (PhysicalPlanner.requiresGeneralExecutor(context)) {
             return generalQuery.get().execute(context);
         }
         RowStream rows = bulkPlan == null ? null : bulkPlan.tryExecute(context);
@@ -63,7 +63,7 @@ final class PlannedQuery implements PreparedQuery {
     public List<String> explainPlan(ExecutionContext context) {
         return describeChoice(context, candidate -> candidate.tryExplain(context), query -> {
             List<String> lines = new ArrayList<>(query.explainPlan(context));
-            if (localPlan != null && !requiresGeneralExecutor(context)) {
+            if (localPlan != null && !PhysicalPlanner.requiresGeneralExecutor(context)) {
                 lines.addAll(localPlan.explainRefusal(context));
             }
             return lines;
@@ -75,16 +75,12 @@ final class PlannedQuery implements PreparedQuery {
         return describeChoice(context, candidate -> candidate.tryProfile(context), query -> query.profileRun(context));
     }
 
-    static boolean requiresGeneralExecutor(ExecutionContext context) {
-        return "off".equals(context.session().findSetting(PhysicalPlanner.ENABLE_LOCAL_EXECUTOR));
-    }
-
     private <T> T describeChoice(
             ExecutionContext context,
             Function<PhysicalPlan, @Nullable T> describeCandidate,
             Function<PreparedQuery, T> describeGeneral) {
         T description = null;
-        if (!requiresGeneralExecutor(context)) {
+        if (!PhysicalPlanner.requiresGeneralExecutor(context)) {
             description = bulkPlan == null ? null : describeCandidate.apply(bulkPlan);
             if (description == null && localPlan != null) {
                 description = describeCandidate.apply(localPlan);

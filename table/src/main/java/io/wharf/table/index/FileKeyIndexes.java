@@ -11,6 +11,7 @@ import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyIndexEncoder;
 import io.wharf.table.key.ProbeKeys;
 import io.wharf.table.proto.ObjectReference;
+import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.StoredFile;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -106,11 +107,13 @@ public final class FileKeyIndexes {
     }
 
     /** Returns an index that has at least the live rows with one of {@code keys}. It may be absent if there are none. */
-    public Optional<KeyIndex> loadKeyIndex(ProbeKeys keys, IntPredicate isDeleted) {
+    public Optional<KeyIndex> loadKeyIndex(ProbeKeys keys, PagedMask mask) {
         if (file.hasKeySlots() && KeySlotSearch.isCheaperThanWholeIndex(file, keys.countKeys())) {
-            return KeySlotSearch.loadEntries(file, keys, isDeleted);
+            return KeySlotSearch.loadEntries(file, keys, mask);
         }
-        return readsKeyIndexByRange() ? getRemoteKeyIndex().loadEntries(keys, isDeleted) : Optional.of(loadKeyIndex());
+        return readsKeyIndexByRange()
+                ? getRemoteKeyIndex().loadEntries(keys, mask::isDeleted)
+                : Optional.of(loadKeyIndex());
     }
 
     /** Returns whether a cached Bloom filter shows that the file has none of {@code keys}. */

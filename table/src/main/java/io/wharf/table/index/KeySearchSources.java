@@ -2,11 +2,13 @@ package io.wharf.table.index;
 
 import com.google.common.collect.Lists;
 import io.wharf.table.TableStorage;
+import io.wharf.table.deletes.PageLoads;
 import io.wharf.table.key.DuplicateKeySearch;
 import io.wharf.table.key.DuplicateKeySearch.Source;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.KeyRange;
 import io.wharf.table.key.ProbeKeys;
+import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import java.util.ArrayList;
@@ -67,17 +69,22 @@ public final class KeySearchSources {
     }
 
     private static Optional<KeyIndex> loadMatchingKeys(TableSegment segment, List<UncheckedKeys> unchecked) {
-        if (!(segment.getRows() instanceof StoredFile file)
-                || file.getKeyIndexes().findMappedKeyIndex() != null) {
+        if (!(segment.getRows() instanceof StoredFile file)) {
             return Optional.of(segment.getRows().loadKeyIndex());
         }
-        return file.getKeyIndexes()
-                .loadKeyIndex(
-                        new CombinedKeys(unchecked.stream()
-                                .filter(keys -> keys.range.overlaps(file.getKeyRange()))
-                                .map(keys -> keys.source.index().selectKeys(file.getKeyRange()))
-                                .toList()),
-                        segment.getMask()::isDeleted);
+        ProbeKeys probes = new CombinedKeys(unchecked.stream()
+                .filter(keys -> keys.range.overlaps(file.getKeyRange()))
+                .map(keys -> keys.source.index().selectKeys(file.getKeyRange()))
+                .toList());
+        if (segment.getMask().getLayerCount() > 0 && !KeySlotSearch.isCheaperThanWholeIndex(file, probes.countKeys())) {
+            // The search would read these pages one at a time.
+            PageLoads maskPages = new PageLoads();
+            segment.getMask().requestDifference(PagedMask.EMPTY, maskPages);
+            maskPages.loadPages();
+        }
+        return file.getKeyIndexes().findMappedKeyIndex() != null
+                ? Optional.of(file.loadKeyIndex())
+                : file.getKeyIndexes().loadKeyIndex(probes, segment.getMask());
     }
 
     private static Source createSource(TableSegment segment, KeyIndex index) {

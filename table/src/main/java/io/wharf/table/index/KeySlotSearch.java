@@ -2,6 +2,7 @@ package io.wharf.table.index;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.table.deletes.PageLoads;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.key.ProbeKeys;
@@ -9,6 +10,7 @@ import io.wharf.table.key.RadixSort;
 import io.wharf.table.proto.KeySlots;
 import io.wharf.table.slot.KeySlotDecoder;
 import io.wharf.table.slot.SlotBatch;
+import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.StoredFile;
 import it.unimi.dsi.fastutil.ints.Int2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2LongSortedMap;
@@ -72,11 +74,15 @@ public final class KeySlotSearch {
     }
 
     /** Takes all steps. */
-    public static Optional<KeyIndex> loadEntries(StoredFile file, ProbeKeys keys, IntPredicate isDeleted) {
+    public static Optional<KeyIndex> loadEntries(StoredFile file, ProbeKeys keys, PagedMask mask) {
         KeySlotSearch search =
                 new KeySlotSearch(file, keys, file.getStorage().getFileCache().createSlotBatch());
-        search.findCandidates();
-        return search.startKeyRead(isDeleted).get();
+        PageLoads maskPages = new PageLoads();
+        for (int position : search.findCandidates()) {
+            mask.requestWord(position / Long.SIZE, maskPages);
+        }
+        maskPages.loadPages();
+        return search.startKeyRead(mask::isDeleted).get();
     }
 
     /** Waits for the slots, and returns the ascending positions of the rows, live or not, that may have one of the keys. */

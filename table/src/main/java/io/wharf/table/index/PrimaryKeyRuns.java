@@ -2,6 +2,7 @@ package io.wharf.table.index;
 
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.Segment;
+import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.state.SegmentTree;
@@ -62,6 +63,16 @@ public final class PrimaryKeyRuns {
         return keyColumns.isEmpty() || KeyBatch.hasHashedCodes(keyColumns)
                 ? KEY_INDEX_BYTES_PER_ROW
                 : INTEGER_KEY_INDEX_BYTES_PER_ROW;
+    }
+
+    /** Returns whether a lookup searches few files, although the key ranges of all files of {@code snapshot} overlap. */
+    public static boolean allowsSparseSearch(TableStorage storage, TableSnapshot snapshot) {
+        TableState table = (TableState) snapshot;
+        StoredIndex index = findSearchedIndex(table);
+        return index == null
+                ? doKeyIndexesFit(storage, table)
+                : index.listUncoveredFiles(table.getTree()).size()
+                        <= Math.max(MIN_FILE_COUNT, table.getTree().size() / MIN_ROWS_PER_BULK_KEY);
     }
 
     /** Returns the index of the primary key if this node should search its runs instead of the files that they cover. */

@@ -215,7 +215,8 @@ public final class SegmentKeySearch {
         ProbeKeys keys = lookup.selectKeys(deferred.firstRank, deferred.endRank);
         IntPredicate isDeleted = deferred.segment.getMask()::isDeleted;
         Supplier<Optional<KeyIndex>> started = deferred.file.getKeyIndexes().tryStartKeyIndexLoad(keys, isDeleted);
-        Supplier<Optional<KeyIndex>> load = () -> deferred.file.getKeyIndexes().loadKeyIndex(keys, isDeleted);
+        Supplier<Optional<KeyIndex>> load =
+                () -> deferred.file.getKeyIndexes().loadKeyIndex(keys, deferred.segment.getMask());
         if (started != null || !hasConcurrentReads) {
             return started != null ? started : load;
         }

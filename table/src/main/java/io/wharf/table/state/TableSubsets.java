@@ -12,6 +12,7 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.RowIdSet;
+import io.wharf.table.index.StoredIndex;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableSubset;
 import java.util.List;
@@ -85,6 +86,12 @@ public final class TableSubsets {
 
     /** Encodes file descriptors, deletion masks and in-memory rows. Row addresses are preserved, but row ids are not. */
     public static ByteString encodeSubset(TableDefinition table, List<Segment> segments) {
+        return encodeSubset(table, segments, null);
+    }
+
+    /** Like the other overload. With the table's {@code primaryIndex}, the receiver searches its runs, and the files keep their row ids. */
+    public static ByteString encodeSubset(
+            TableDefinition table, List<Segment> segments, @Nullable StoredIndex primaryIndex) {
         // Without a primary key, the receiver builds no key index for the in-memory rows.
         boolean hasMemoryRows = segments.stream().anyMatch(segment -> segment.data() instanceof MemoryRows);
         TableSubset.Builder subset = TableSubset.newBuilder()
@@ -98,13 +105,16 @@ public final class TableSubsets {
                                         List.of(),
                                         table.nextColumnId())
                                 : table));
+        if (primaryIndex != null) {
+            subset.setPrimaryIndex(primaryIndex.encodeIndex());
+        }
         for (Segment segment : segments) {
             RowIdSet addresses = RowIdSet.createRange(
                     segment.data().getFirstRowId(), segment.data().getRowCount());
             TableSegment original = unwrapSegment(segment);
             subset.addSegments(SegmentEncoding.encodeSegment(
                     table,
-                    original.getRows() instanceof StoredFile file
+                    primaryIndex == null && original.getRows() instanceof StoredFile file
                             ? original.withRows(file.withRowIds(addresses))
                             : original));
         }
@@ -132,6 +142,8 @@ public final class TableSubsets {
         TableSegment last = tree.findFloor(Long.MAX_VALUE);
         long nextStagedId = Math.max(RowIdSpace.STAGED.firstId, last == null ? 0 : last.getEndRowId());
         return table.withTree(tree)
+                .withIndexes(table.getIndexes()
+                        .addContent(subset.hasPrimaryIndex() ? List.of(subset.getPrimaryIndex()) : List.of(), 0))
                 .withCounters(
                         new RowIdCounters(
                                 RowIdSpace.INLINE.endId,

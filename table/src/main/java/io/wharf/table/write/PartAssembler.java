@@ -4,6 +4,7 @@ import com.google.common.base.Verify;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.Cancellation;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.FutureResults;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.ColumnLists;
@@ -14,6 +15,8 @@ import io.wharf.table.Segment;
 import io.wharf.table.SegmentData;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.MergedFileRuns;
+import io.wharf.table.index.PrimaryKeyRuns;
+import io.wharf.table.index.StoredIndex;
 import io.wharf.table.projection.state.ProjectionDeltas;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.KeyCheck;
@@ -39,6 +42,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the parts of one statement, which other nodes wrote, in a workspace. It sees their file descriptors and
@@ -138,11 +142,22 @@ public final class PartAssembler {
 
     /** Does {@link TableSubsets#encodeSubset}, with the uploaded copies of in-memory rows. */
     public ByteString encodeSubset(TableDefinition table, List<Segment> segments) {
+        return encodeSubset(table, segments, null);
+    }
+
+    /** Like {@link #encodeSubset}, for a part that looks up few keys of the written table. */
+    public ByteString encodeSearchedSubset(TableDefinition table, List<Segment> segments) {
+        boolean isWritten = table.id() == original.getDefinition().id();
+        return encodeSubset(table, segments, isWritten ? PrimaryKeyRuns.findSearchedIndex(original) : null);
+    }
+
+    private ByteString encodeSubset(TableDefinition table, List<Segment> segments, @Nullable StoredIndex primaryIndex) {
         return TableSubsets.encodeSubset(
                 table,
                 segments.stream()
                         .flatMap(segment -> listCopies(table, segment).stream())
-                        .toList());
+                        .toList(),
+                scope.storage().getClusterFormat().allowsFeature(FormatFeature.SPARSE_PARTS) ? primaryIndex : null);
     }
 
     /** Encodes {@code table} for {@link PartTargets#decodeTarget}. The part may delete rows of {@code segments}. */
@@ -206,19 +221,23 @@ public final class PartAssembler {
         });
     }
 
-    /** Returns the encoder of the {@link PartTargets#checkKeys} input for some staged parts, or empty if they add no key. */
-    public Optional<Supplier<ByteString>> prepareKeyCheck(List<Integer> partIndexes) {
+    /** Returns the encoder of the {@link PartTargets#checkKeys} input for some staged parts, or empty if they add no key. See {@link TableWriter#assumeVacantKeys} for {@code keysAreVacant}. */
+    public Optional<Supplier<ByteString>> prepareKeyCheck(List<Integer> partIndexes, boolean keysAreVacant) {
         List<TableSegment> newFiles = partIndexes.stream()
                 .flatMap(index -> Objects.requireNonNull(segmentsByPartIndex.get(index)).stream())
                 .toList();
         if (newFiles.isEmpty() || !staged.hasPrimaryKey()) {
             return Optional.empty();
         }
+        long firstAddress = keysAreVacant ? original.getCounters().nextStagedId() : 0;
         List<Segment> overlapping = newFiles.stream()
-                .flatMap(
-                        file -> staged
+                .flatMap(file ->
+                        staged
                                 .getTree()
-                                .listSegments(0, Long.MAX_VALUE, file.getRows().getKeyRange())
+                                .listSegments(
+                                        firstAddress,
+                                        Long.MAX_VALUE,
+                                        file.getRows().getKeyRange())
                                 .stream())
                 .distinct()
                 .filter(segment -> segment.getLiveRowCount() > 0)
@@ -226,8 +245,13 @@ public final class PartAssembler {
                 .toList();
         TableDefinition table = staged.getDefinition();
         storeMemoryRows(table, overlapping);
+        StoredIndex primaryIndex = keysAreVacant
+                ? null
+                : PrimaryKeyRuns.findIndexForBulkSearch(
+                        staged,
+                        newFiles.stream().mapToLong(TableSegment::getRowCount).sum());
         return Optional.of(() -> KeyCheck.newBuilder()
-                .setTable(encodeSubset(table, overlapping))
+                .setTable(encodeSubset(table, overlapping, primaryIndex))
                 .addAllNewFileAddresses(
                         newFiles.stream().map(TableSegment::getFirstRowId).toList())
                 .build()
