@@ -37,16 +37,25 @@ public final class WriteBack {
         if (QUEUED_PATHS.add(path)) {
             EXECUTOR.execute(() -> {
                 QUEUED_PATHS.remove(path);
-                writeFile(path);
+                writeRange(path, 0, Long.MAX_VALUE);
             });
         }
     }
 
-    private static void writeFile(Path path) {
+    /** Like {@link #scheduleFile}, for the {@code sizeBytes} from {@code offset}. */
+    public static void scheduleRange(Path path, long offset, long sizeBytes) {
+        EXECUTOR.execute(() -> writeRange(path, offset, sizeBytes));
+    }
+
+    private static void writeRange(Path path, long startOffset, long maxBytes) {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE);
                 Arena arena = Arena.ofConfined()) {
             // A mapping is the only way in which Java syncs a part of a file.
-            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size(), arena);
+            MemorySegment mapping = channel.map(
+                    FileChannel.MapMode.READ_WRITE,
+                    startOffset,
+                    Math.clamp(channel.size() - startOffset, 0, maxBytes),
+                    arena);
             for (long offset = 0; offset < mapping.byteSize(); offset += STEP_BYTES) {
                 mapping.asSlice(offset, Math.min(STEP_BYTES, mapping.byteSize() - offset))
                         .force();

@@ -9,6 +9,9 @@ public non-sealed interface DataFile extends SegmentData, StatisticsSource {
     /** Returns the object key, which is never reused and so identifies the content. */
     String getObjectKey();
 
+    /** Like {@link #getObjectKey}, but caches nothing. It suits a pass over many files. */
+    String readObjectKey();
+
     long getSizeBytes();
 
     /** Returns the size without the slots, which is the most that scans read and cache. */

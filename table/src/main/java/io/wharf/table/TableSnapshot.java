@@ -33,6 +33,12 @@ public interface TableSnapshot {
      */
     int[] findChangedIndexes(TableSnapshot other);
 
+    /** Takes time in the number of unflushed segments. */
+    TableSize measureSize();
+
+    /** Returns the number of segments whose first row id is below {@code rowId}. */
+    int countSegmentsBefore(long rowId);
+
     /** Returns the segment that holds {@code rowAddress}. */
     Segment getSegment(long rowAddress);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.JsonObjects;
@@ -20,6 +21,7 @@ import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.proto.RevokedUploads;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.SchemaChange;
 import io.wharf.maintenance.backup.BackupManifest;
 import io.wharf.maintenance.backup.BackupRestorer;
 import io.wharf.maintenance.backup.BackupWriter;
@@ -33,11 +35,13 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.write.Changes;
 import io.wharf.table.write.Workspace;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,6 +50,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -195,6 +200,38 @@ class GarbageCollectionTest extends InProcessCluster {
         rewriteTable(3);
         collectUntilOnlyRemain(Set.of());
         assertThat(listedKeys).isNotEmpty().doesNotContainAnyElementsOf(settledKeys);
+    }
+
+    @Test
+    void reusesAndCollectsThePiecesOfALargeCheckpointRoot() {
+        ManifestLog log = openLog(atOwner);
+        Random random = new Random(1);
+        Set<ObjectReference> previousChunks = Set.of();
+        for (int schemaCount : new int[] {2000, 1, 1}) {
+            List<SchemaChange> schemas = Stream.<SchemaChange>generate(
+                            () -> new SchemaChange.CreateSchema(new BigInteger(800, random).toString()))
+                    .limit(schemaCount)
+                    .toList();
+            try (PinnedSnapshot snapshot = atOwner.database.acquireSnapshot(0, true)) {
+                atOwner.database.commitMaintenance(Workspace.begin(snapshot.getState())
+                        .applySchemaChanges(schemas)
+                        .toChanges());
+            }
+            long version = atOwner.putCounter(0, schemaCount);
+            waitUntil(() -> log.readRoot().checkpointVersion() >= version);
+            Set<ObjectReference> chunks = Set.copyOf(Checkpoints.listChunks(log, log.readRoot()));
+
+            assertThat(chunks).hasSizeGreaterThan(10);
+            assertThat(Sets.difference(previousChunks, chunks)).hasSizeLessThan(7);
+            previousChunks = chunks;
+        }
+
+        waitUntilAsserted(() -> {
+            collector.collectGarbage();
+            assertThat(listKeys(log.getCheckpointPrefix()))
+                    .hasSize(1 + Checkpoints.listChunks(log, log.readRoot()).size());
+        });
+        assertThat(readFromStorage(DATABASE)).containsEntry(0L, 1L);
     }
 
     @Test

@@ -1,11 +1,15 @@
 package io.wharf.cluster.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.collect.Maps;
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.maintenance.collection.GarbageCollector;
+import io.wharf.server.local.ClusterDirectory;
+import io.wharf.server.node.StoreConnection;
 import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.StateCheckpoint;
@@ -21,8 +25,12 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,29 +59,41 @@ class MetadataBenchmark {
     private static final long INGESTED_ROW_COUNT = Long.getLong("wharf.benchmark.rows", 200_000_000);
     private static final String OWNER = "ingest-0";
     private static final String READER = "dashboards-0";
+    private static final List<String> COMPUTE_NODES = List.of(OWNER, READER, "maintenance-0");
+
+    /** Without a column cache, each lookup reads its row from the file. */
     private static final String CONFIGURATION = """
+            [compute]
+            column_cache_mb = 1
+
             [local]
             pin_cores = false
             group_defaults = { heap_mb = %d }
             groups = { storage.heap_mb = 1024, etl.nodes = 0, science.nodes = 0, dev.nodes = 0 }
             """.formatted(Integer.getInteger("wharf.benchmark.heapMb", 5120));
 
-    /** The one real file lies in the middle of the synthetic ones, and new rows follow them all. */
+    /** The keys of the real file lie in the middle of the synthetic ones, and new rows follow them all. */
     private static final long FIRST_REAL_ID = FILE_COUNT / 2 * SyntheticFiles.ROWS_PER_FILE;
 
     private static final long FIRST_NEW_ID = (FILE_COUNT + 1) * SyntheticFiles.ROWS_PER_FILE;
     private static final int REAL_ROW_COUNT = 600_000;
+    private static final String FIRST_REAL_TIME = "timestamptz '2030-01-01 00:00+00'";
 
     private static final int COMMITS_PER_SECOND = 200;
     private static final int CONNECTION_COUNT = 8;
     private static final int ROWS_PER_COMMIT = 50;
     private static final int HOT_ROWS_PER_COMMIT = 10;
     private static final int QUERIES_PER_SECOND = 50;
-    private static final Duration PHASE_DURATION = Duration.ofSeconds(15);
+    private static final Duration PHASE_DURATION =
+            Duration.ofSeconds(Integer.getInteger("wharf.benchmark.phaseSeconds", 15));
     private static final Duration WRITE_RETRY_INTERVAL = Duration.ofMillis(200);
 
     private interface Request {
         void sendRequest(Connection connection, int connectionIndex) throws SQLException;
+    }
+
+    private interface Task {
+        void runTask() throws Exception;
     }
 
     private final AtomicLong commitCount = new AtomicLong();
@@ -96,27 +116,134 @@ class MetadataBenchmark {
 
     @Test
     void measureManyFiles() throws Exception {
-        measureEmptyCluster();
-        long emptyBytes = measureLiveHeap(OWNER);
+        SyntheticRuns.CREATE_INDEXES_SQL.forEach(sql -> executeSql(OWNER, sql));
+        executeSql(OWNER, """
+                INSERT INTO shipments (id, booked_at, code, created_at, customer_id, carrier_id, status, price)
+                SELECT id, id, 'WF' || lpad(id::text, 16, '0'), %3$s + (id - %1$d) * interval '1 second', id %% 1000, id %% 10, 'booked', 1
+                FROM generate_series(%1$d, %2$d) AS id""".formatted(FIRST_REAL_ID, FIRST_REAL_ID + REAL_ROW_COUNT - 1, FIRST_REAL_TIME));
+        executeSql(
+                OWNER,
+                "CREATE TABLE changes AS SELECT id FROM generate_series(%d, %d, 4) AS id"
+                        .formatted(FIRST_REAL_ID, FIRST_REAL_ID + REAL_ROW_COUNT / 10));
+        measureRequests("warm-up");
+        measureRequests("small");
+        Map<String, Long> emptyBytes = new HashMap<>();
+        for (String nodeId : COMPUTE_NODES) {
+            emptyBytes.put(nodeId, measureLiveHeap(nodeId));
+        }
         SyntheticFiles.commitFiles(cluster, directory.resolve("loader"), 0, FILE_COUNT / 2);
-        cluster.executeSql(OWNER, """
-                INSERT INTO shipments (id, booked_at, code)
-                SELECT id, id, 'WF' || lpad(id::text, 16, '0') FROM generate_series(%d, %d) AS id""".formatted(FIRST_REAL_ID, FIRST_REAL_ID + REAL_ROW_COUNT - 1));
         SyntheticFiles.commitFiles(cluster, directory.resolve("loader"), FILE_COUNT / 2 + 1, FILE_COUNT + 1);
-        measureCommits("warm-up");
-        measureCommits("files");
+        measureRequests("just loaded");
+        measureRequests("large");
+        for (String nodeId : COMPUTE_NODES) {
+            long heapBytes = measureLiveHeap(nodeId);
+            System.out.printf(
+                    "live heap of %s: %d MB, %d bytes a file%n",
+                    nodeId, heapBytes >> 20, (heapBytes - emptyBytes.get(nodeId)) / FILE_COUNT);
+        }
+        SyntheticFiles.joinCluster(cluster, directory.resolve("loader"), database -> {
+            long startNanos = System.nanoTime();
+            try (PinnedSnapshot snapshot = database.acquireSnapshot(0, true)) {
+                System.out.printf(
+                        "load of the state: %.1f s; accounted: %d bytes a file%n",
+                        (System.nanoTime() - startNanos) / 1e9,
+                        snapshot.getState().getMetadataBytes() / FILE_COUNT);
+            }
+        });
+        measureColdStart();
+    }
+
+    private void executeSql(String nodeId, String sql) {
+        assertThatCode(() -> cluster.executeSql(nodeId, sql)).doesNotThrowAnyException();
+    }
+
+    private void measureRequests(String label) throws Exception {
+        measureCpu("idle, " + label, () -> LockSupport.parkNanos(PHASE_DURATION.toNanos()));
+        Set<String> oldChunkKeys = listCheckpointObjects().keySet();
+        measureCpu("commits, " + label, () -> measureCommits(label));
+        Map<String, Long> newChunks = Maps.filterKeys(listCheckpointObjects(), key -> !oldChunkKeys.contains(key));
         System.out.printf(
-                "live heap of the owner: %d bytes a file%n", (measureLiveHeap(OWNER) - emptyBytes) / FILE_COUNT);
-        measureQueries(
-                "range of a bigint",
-                id -> "SELECT count(*) FROM shipments WHERE booked_at BETWEEN %d AND %d".formatted(id, id));
-        measureQueries(
-                "equality of a text",
-                id -> "SELECT count(*) FROM shipments WHERE code = '%s'".formatted(SyntheticFiles.formatCode(id)));
-        measureQueries(
-                "general executor", id -> "SELECT rank() OVER (ORDER BY code) FROM shipments WHERE booked_at = " + id);
-        measureTakeover(List.of("wharf"));
-        measureCommits("successor");
+                "checkpoints, %s: %d, with %d kB%n",
+                label,
+                newChunks.keySet().stream()
+                        .filter(key -> key.endsWith(".manifest"))
+                        .count(),
+                newChunks.values().stream().mapToLong(size -> size).sum() >> 10);
+        Map<String, String> queries = new LinkedHashMap<>();
+        queries.put("lookup", "SELECT count(status) FROM shipments WHERE id = %1$d");
+        queries.put("range of a bigint", "SELECT count(*) FROM shipments WHERE booked_at BETWEEN %1$d AND %1$d");
+        queries.put("B-tree", "SELECT count(*) FROM shipments WHERE code = '%2$s'");
+        queries.put(
+                "projection",
+                "SELECT (count(*) >= 1000)::int FROM shipments WHERE created_at >= %3$s + %4$d * interval '0.5 second'");
+        queries.put(
+                "general executor",
+                "SELECT ntile(1) OVER (ORDER BY code) FROM shipments WHERE booked_at = %1$d GROUP BY ROLLUP (code) LIMIT 1");
+        for (Map.Entry<String, String> query : queries.entrySet()) {
+            measureQueries(
+                    query.getKey() + ", " + label,
+                    id -> query.getValue()
+                            .formatted(id, SyntheticFiles.formatCode(id), FIRST_REAL_TIME, id - FIRST_REAL_ID));
+        }
+        measureCpu(
+                "sparse MERGE, " + label,
+                () -> executeSql(
+                        OWNER,
+                        "MERGE INTO shipments USING changes ON shipments.id = changes.id WHEN MATCHED THEN UPDATE SET weight = 1"));
+    }
+
+    /** Returns the size of each object of the checkpoints, by key. */
+    private Map<String, Long> listCheckpointObjects() throws IOException {
+        Map<String, Long> sizes = new HashMap<>();
+        try (StoreConnection connection =
+                new StoreConnection(new ClusterDirectory(cluster.getDirectory()).readConfiguration())) {
+            connection.getStore().listAllObjects("databases/").stream()
+                    .filter(object -> object.key().contains("/checkpoints/"))
+                    .forEach(object -> sizes.put(object.key(), object.sizeBytes()));
+        }
+        return sizes;
+    }
+
+    /** Prints the CPU time of each compute node during {@code task}, which other load on the machine disturbs less than latency. */
+    private void measureCpu(String label, Task task) throws Exception {
+        Map<String, ProcessHandle> processes = new LinkedHashMap<>();
+        for (String nodeId : COMPUTE_NODES) {
+            processes.put(
+                    nodeId,
+                    ProcessHandle.of(cluster.readNodeStatus(nodeId).get("pid").asLong())
+                            .orElseThrow());
+        }
+        Map<String, Long> cpuMillis = Maps.transformValues(
+                processes,
+                process -> process.info().totalCpuDuration().orElseThrow().toMillis());
+        Map<String, Long> startMillis = Map.copyOf(cpuMillis);
+        long startNanos = System.nanoTime();
+        task.runTask();
+        System.out.printf(
+                "%s: %.1f s, CPU ms %s%n",
+                label,
+                (System.nanoTime() - startNanos) / 1e9,
+                Maps.transformEntries(cpuMillis, (nodeId, millis) -> millis - startMillis.get(nodeId)));
+    }
+
+    /** No node has the state. Each time includes the start of a process. */
+    private void measureColdStart() throws Exception {
+        for (String nodeId : COMPUTE_NODES) {
+            cluster.killNode(nodeId);
+        }
+        long startNanos = System.nanoTime();
+        cluster.startNode(OWNER);
+        try (Connection connection = cluster.openConnection(OWNER)) {
+            while (!tryWrite(connection)) {
+                LockSupport.parkNanos(WRITE_RETRY_INTERVAL.toNanos());
+            }
+        }
+        System.out.printf("first write of a new owner: %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+        startNanos = System.nanoTime();
+        cluster.startNode(READER);
+        assertThat(cluster.queryLong(READER, "SELECT price FROM shipments WHERE id = " + FIRST_REAL_ID))
+                .isEqualTo(1);
+        System.out.printf("first lookup of a new node: %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
     }
 
     /** Each commit inserts 8,000 rows. Updates reach 2% as many of the newest rows, and 0.2% as many of all rows. */
@@ -272,11 +399,11 @@ class MetadataBenchmark {
             long startNanos = System.nanoTime();
             query.sendRequest(connection, 0);
             System.out.printf("query, %s: first %.0f ms%n", label, (System.nanoTime() - startNanos) / 1e6);
-            for (int index = 0; index < 500; index++) {
+            for (int index = 0; index < QUERIES_PER_SECOND; index++) {
                 query.sendRequest(connection, 0);
             }
         }
-        measureLatency("query, " + label, READER, QUERIES_PER_SECOND, query);
+        measureCpu("query, " + label, () -> measureLatency("query, " + label, READER, QUERIES_PER_SECOND, query));
     }
 
     /** Sends requests at a fixed rate, and prints their latency from the scheduled time. */

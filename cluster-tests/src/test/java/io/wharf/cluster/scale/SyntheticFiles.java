@@ -11,7 +11,6 @@ import io.wharf.commit.node.CommitEnvironment;
 import io.wharf.common.PrivateFiles;
 import io.wharf.common.rpc.RpcTransport;
 import io.wharf.data.ColumnDefinition;
-import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -20,40 +19,55 @@ import io.wharf.server.local.ClusterDirectory;
 import io.wharf.server.node.StoreConnection;
 import io.wharf.table.TableStorage;
 import io.wharf.table.deletes.StoredSetWriter;
-import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.FormatVersions;
-import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.proto.DataFileDescriptor;
-import io.wharf.table.proto.FileStatistics;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.SegmentRecord;
+import io.wharf.table.proto.SlotArray;
 import io.wharf.table.proto.StoredSetRecord;
 import io.wharf.table.proto.TableWrite;
 import io.wharf.table.proto.TransactionChanges;
+import io.wharf.table.state.FileStatisticsEncoding;
+import io.wharf.table.state.TableState;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Joins a local cluster as a node, and commits the descriptors of full files that do not exist. A statement that reads
  * one fails, so a right answer also proves that pruning excluded them all. Each has the handles of an id set with 2% of gaps, and of two
- * mask layers with a tenth of its rows. It has some recent deletes too.
+ * mask layers with a tenth of its rows. It has some recent deletes too, and its share of {@link SyntheticRuns}.
  */
 final class SyntheticFiles {
     static final long ROWS_PER_FILE = 1 << 20;
-    static final String CREATE_TABLE_SQL = """
-            CREATE TABLE shipments (id bigint PRIMARY KEY, booked_at bigint, code text, customer_id bigint, carrier_id bigint,
-                origin text, destination text, status text, weight bigint, price bigint, updated_at bigint, note text)""";
 
-    /** The first columns rise with the id. Every file spans the whole range of the others. */
-    private static final int ORDERED_COLUMN_COUNT = 3;
+    /** Beyond the 15 columns of the reference table. */
+    private static final int EXTRA_COLUMN_COUNT = Integer.getInteger("wharf.benchmark.extraColumns", 0);
+
+    private static final List<String> EXTRA_TYPES = List.of("int", "bigint", "text", "float8", "int", "numeric(12,2)");
+
+    static final String CREATE_TABLE_SQL = """
+            CREATE TABLE shipments (id bigint PRIMARY KEY, booked_at bigint, code text, created_at timestamptz, customer_id int,
+                carrier_id int, origin_id int, destination_id int, status text, service_level text, weight int, price bigint,
+                charge numeric(12,2), scan_count int, note text%s)""".formatted(IntStream.range(0, EXTRA_COLUMN_COUNT)
+            .mapToObj(index -> ", extra%d %s".formatted(index, EXTRA_TYPES.get(index % EXTRA_TYPES.size())))
+            .collect(Collectors.joining()));
+
+    /** The synthetic rows were created from 2020 on, at 50,000 a second. */
+    private static final long FIRST_MICROS = 1_577_836_800_000_000L;
+
+    private static final long MICROS_PER_ROW = 20;
 
     private static final int FILES_PER_COMMIT = 2000;
 
@@ -84,6 +98,10 @@ final class SyntheticFiles {
         writer.addSet(values, records::add);
         writer.uploadSets();
         return records.getFirst();
+    }
+
+    static long computeMicros(long id) {
+        return FIRST_MICROS + id * MICROS_PER_ROW;
     }
 
     static String formatCode(long id) {
@@ -162,8 +180,10 @@ final class SyntheticFiles {
                 nextRowId += IDS.getSpan();
             }
             write.getSourceCountersBuilder().setNextBulkRowId(nextRowId);
-
+            TableState state = snapshot.getState().getTableState(table.id());
+            SyntheticRuns.describeWrite(state, write, nextRowId);
             database.commitMaintenance(changes.build());
+            SyntheticRuns.commitParts(database, state, keyPrefix, firstIndex, endIndex);
         }
     }
 
@@ -173,16 +193,32 @@ final class SyntheticFiles {
                 .setObject(describeObject(keyPrefix + UUID.randomUUID() + ".parquet"))
                 .setRowCount((int) ROWS_PER_FILE)
                 .setStatistics(encodeStatistics(table, firstId, lastId));
-        file.getKeyIndexBuilder()
-                .setObject(describeObject(keyPrefix + UUID.randomUUID() + ".keys"))
+        Random random = ThreadLocalRandom.current();
+        SlotArray.Builder slots = SlotArray.newBuilder()
+                .setFormatVersion(1)
+                .setOffset(4)
+                .setSlotCount(20_000 + random.nextInt(1000))
+                .setSlotBytes(2048)
+                .setOverflowBytes(random.nextInt(1 << 20))
+                .setChecksumSeed(random.nextInt());
+        file.setPaged(true)
+                .setLayoutVersion(1)
+                .getRowSlotsBuilder()
+                .setSlots(slots)
+                .setSlotRowCount(48)
+                .addAllColumnIdBounds(List.of(0, table.nextColumnId()));
+        file.getKeySlotsBuilder()
+                .setSlots(slots.setOffset(1 << 25))
                 .addColumnIds(table.columns().getFirst().id())
                 .setLowerHigh(firstId)
-                .setUpperHigh(lastId);
+                .setUpperHigh(lastId)
+                .setFirstCode(firstId)
+                .setCodesPerSlot(1000);
         return file.build();
     }
 
     /** An object of size 0 is not announced, so no node tries to prefetch it. */
-    private static ObjectReference describeObject(String key) {
+    static ObjectReference describeObject(String key) {
         return ObjectReference.newBuilder()
                 .setKey(key)
                 .setCrc32C(key.hashCode())
@@ -190,22 +226,27 @@ final class SyntheticFiles {
     }
 
     private static ByteString encodeStatistics(TableDefinition table, long firstId, long lastId) {
-        FileStatistics.Builder statistics = FileStatistics.newBuilder();
-        for (ColumnDefinition column : table.columns()) {
-            List<Long> bounds = statistics.getColumnsCount() < ORDERED_COLUMN_COUNT
-                    ? List.of(firstId, lastId)
-                    : List.of(0L, 99_999L);
-            ColumnVector vector = ColumnVector.of(
-                    column.type(),
-                    column.type().equals(SqlType.TEXT)
-                            ? bounds.stream().map(SyntheticFiles::formatCode).toList()
-                            : bounds);
-            statistics
-                    .addColumnsBuilder()
-                    .setColumnId(column.id())
-                    .setType(DefinitionEncoding.encodeType(column.type()))
-                    .setBounds(RowBatchEncoding.encodeRows(new RowBatch(List.of(vector), 2)));
-        }
-        return statistics.build().toByteString();
+        List<ColumnVector> bounds = table.columns().stream()
+                .map(column -> ColumnVector.of(column.type(), createBounds(column, firstId, lastId)))
+                .toList();
+        return FileStatisticsEncoding.computeStatistics(table.columns(), List.of(new RowBatch(bounds, 2)));
+    }
+
+    /** The first four columns rise with the id. Every file spans nearly the whole range of the others. */
+    private static List<?> createBounds(ColumnDefinition column, long firstId, long lastId) {
+        long lower = ThreadLocalRandom.current().nextLong(50);
+        long upper = ThreadLocalRandom.current().nextLong(900_000, 1_000_000);
+        return switch (column.name()) {
+            case "id", "booked_at" -> List.of(firstId, lastId);
+            case "code" -> List.of(formatCode(firstId), formatCode(lastId));
+            case "created_at" -> List.of(computeMicros(firstId), computeMicros(lastId));
+            default ->
+                switch (column.type().getVectorKind()) {
+                    case LONG -> List.of(lower, upper);
+                    case DOUBLE -> List.of(lower / 7.0, upper / 7.0);
+                    case BYTES -> List.of("booked " + lower, "sent " + upper);
+                    case OBJECT -> List.of(BigDecimal.valueOf(lower, 2), BigDecimal.valueOf(upper, 2));
+                };
+        };
     }
 }

@@ -7,4 +7,6 @@ public final class SimulatedWriteBack {
     private SimulatedWriteBack() {}
 
     public static void scheduleFile(Path path) {}
+
+    public static void scheduleRange(Path path, long offset, long sizeBytes) {}
 }

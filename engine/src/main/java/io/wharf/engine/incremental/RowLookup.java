@@ -45,6 +45,9 @@ import java.util.stream.LongStream;
  * serve every snapshot of every round. What does not fit the statement's reservation is read by page or by a query.
  */
 public final class RowLookup {
+    /** A table with more segments is queried, since each search would visit the indexes of all of them. */
+    private static final int MAX_INDEXED_SEGMENT_COUNT = 10_000;
+
     /** More values prune the files by their range instead of one by one. */
     private static final int MAX_LISTED_VALUE_COUNT = 1000;
 
@@ -165,15 +168,18 @@ public final class RowLookup {
     private long[] searchSegments(KeyPath path, RowBatch keys, DatabaseSnapshot snapshot) {
         Plan.TableScan scan = (Plan.TableScan) path.plan();
         List<Segment> segments = runner.getTable(scan, snapshot).getSegments();
-        long unindexedRowCount = segments.stream()
-                .mapToLong(segment -> segment.data() instanceof DataFile file
-                                && !fileIndexes.containsKey(new FileKeys(file.getObjectKey(), path))
-                        ? file.getRowCount()
-                        : 0)
-                .sum();
-        if (unindexedRowCount > 0
-                && !tryReserveBytes(
-                        unindexedRowCount * (RowIndex.BYTES_PER_ROW + keys.getSizeBytes() / keys.rowCount()))) {
+        long unindexedRowCount = segments.size() > MAX_INDEXED_SEGMENT_COUNT
+                ? 0
+                : segments.stream()
+                        .mapToLong(segment -> segment.data() instanceof DataFile file
+                                        && !fileIndexes.containsKey(new FileKeys(file.getObjectKey(), path))
+                                ? file.getRowCount()
+                                : 0)
+                        .sum();
+        if (segments.size() > MAX_INDEXED_SEGMENT_COUNT
+                || (unindexedRowCount > 0
+                        && !tryReserveBytes(unindexedRowCount
+                                * (RowIndex.BYTES_PER_ROW + keys.getSizeBytes() / keys.rowCount())))) {
             queriedPaths.add(path);
             Symbol address = PlanRunner.createSymbol(0, SqlType.BIGINT);
             KeyPath addressed =

@@ -17,10 +17,8 @@ import io.wharf.engine.access.Visibility;
 import io.wharf.engine.retention.RetentionViews;
 import io.wharf.engine.settings.Settings;
 import io.wharf.sql.system.IndexColumns;
-import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.MemoryRows;
-import io.wharf.table.Segment;
+import io.wharf.table.TableSize;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.index.IndexSize;
 import java.time.Duration;
@@ -209,23 +207,14 @@ final class OperationalViews {
     }
 
     private static Map<String, Object> describeStorage(TableSnapshot table) {
-        Map<String, Long> totals = new HashMap<>();
-        for (Segment segment : table.getSegments()) {
-            long deletedCount = segment.deletions().getDeletedCount();
-            totals.merge("live_rows", segment.data().getRowCount() - deletedCount, Long::sum);
-            totals.merge("deleted_rows", deletedCount, Long::sum);
-            switch (segment.data()) {
-                case DataFile file -> {
-                    totals.merge("file_count", 1L, Long::sum);
-                    totals.merge("file_bytes", file.getSizeBytes(), Long::sum);
-                }
-                case MemoryRows rows -> {
-                    totals.merge("unflushed_rows", (long) rows.getRowCount(), Long::sum);
-                    totals.merge("unflushed_bytes", rows.getSizeBytes(), Long::sum);
-                }
-            }
-        }
-        Map<String, Object> row = new HashMap<>(totals);
+        TableSize size = table.measureSize();
+        Map<String, Object> row = new HashMap<>();
+        row.put("live_rows", size.liveRowCount());
+        row.put("deleted_rows", table.getRowCount() - size.liveRowCount());
+        row.put("file_count", (long) size.fileCount());
+        row.put("file_bytes", size.fileBytes());
+        row.put("unflushed_rows", size.unflushedRowCount());
+        row.put("unflushed_bytes", size.unflushedBytes());
         row.put("schema_name", table.getDefinition().schemaName());
         row.put("table_name", table.getDefinition().name());
         return row;

@@ -21,10 +21,10 @@ import io.wharf.engine.settings.Settings;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.system.ClusterInformation;
+import io.wharf.sql.system.ClusterInformation.Ownership;
 import io.wharf.sql.system.ObjectIdentifiers;
-import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
-import io.wharf.table.MemoryRows;
+import io.wharf.table.TableSize;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.index.IndexReader;
 import io.wharf.table.index.IndexSize;
@@ -247,11 +247,7 @@ final class SessionInformation implements ClusterInformation {
     }
 
     static long computeSizeBytes(DatabaseSnapshot snapshot, long tableId) {
-        return snapshot.getTable(tableId).getSegments().stream()
-                .mapToLong(segment -> switch (segment.data()) {
-                    case DataFile file -> file.getSizeBytes();
-                    case MemoryRows rows -> rows.getSizeBytes();
-                })
-                .sum();
+        TableSize size = snapshot.getTable(tableId).measureSize();
+        return size.fileBytes() + size.unflushedBytes();
     }
 }

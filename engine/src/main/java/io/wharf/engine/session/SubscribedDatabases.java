@@ -38,9 +38,7 @@ final class SubscribedDatabases {
 
     private static long countSubscriptions(DatabaseSnapshot snapshot) {
         return snapshot.getCatalog().findRelation(SystemCatalog.STATE_SCHEMA, "subscriptions").stream()
-                .flatMap(table -> snapshot.getTable(table.id()).getSegments().stream())
-                .mapToLong(segment -> (long) segment.data().getRowCount()
-                        - segment.deletions().getDeletedCount())
+                .mapToLong(table -> snapshot.getTable(table.id()).measureSize().liveRowCount())
                 .sum();
     }
 }

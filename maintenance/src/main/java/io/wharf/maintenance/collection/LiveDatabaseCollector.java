@@ -329,7 +329,11 @@ final class LiveDatabaseCollector implements Collector {
         }
         LogHead floor = history.readVersion(floorVersion);
         Set<String> neededKeys = new HashSet<>();
-        TableImages.listAllObjects(floor.state()).forEach(object -> neededKeys.add(object.getKey()));
+        TableImages.visitAllObjects(floor.state(), object -> {
+            if (deadVersionsByKey.containsKey(object.getKey())) {
+                neededKeys.add(object.getKey());
+            }
+        });
         // The manifest that the root named may be missing beside a duplicate with other chunks.
         for (String key : Iterables.concat(checkpointKeys, listNextCheckpointKeys(root))) {
             Checkpoints.listChunks(log, key).forEach(chunk -> neededKeys.add(chunk.getKey()));

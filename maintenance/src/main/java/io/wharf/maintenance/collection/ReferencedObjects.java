@@ -1,15 +1,14 @@
 package io.wharf.maintenance.collection;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import io.wharf.table.checkpoint.TableImages;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.PackedKey;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.lang.ref.SoftReference;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys of the data objects that one state of a database refers to. An update takes time in what has changed. */
 final class ReferencedObjects {
-    private final Multiset<String> keys = HashMultiset.create();
+    private final Object2IntOpenHashMap<PackedKey> referenceCounts = new Object2IntOpenHashMap<>();
+
     /** The keys that an earlier state referred to and a later one did not. */
     private final Set<String> releasedKeys = new HashSet<>();
 
@@ -32,36 +32,51 @@ final class ReferencedObjects {
     /** Adds to {@code candidates} the keys that were released up to {@code newState}, and removes those that it refers to. */
     void updateCandidates(Set<String> candidates, DatabaseState newState) {
         DatabaseState state = lastState == null ? null : lastState.get();
-        List<ObjectReference> added = state == null ? newState.listObjects() : newState.listObjectsChangedFrom(state);
         Map<ObjectReference, List<String>> newKeysByImage = Maps.toMap(
                 newState.getPositions().listImages(),
                 image -> Objects.requireNonNullElseGet(
                         keysByImage.get(image),
                         () -> List.copyOf(Lists.transform(
                                 TableImages.listObjects(newState.getUploadScope(), image), ObjectReference::getKey))));
-        List<String> removedKeys = new ArrayList<>(
-                state == null
-                        ? keys
-                        : Lists.transform(state.listObjectsChangedFrom(newState), ObjectReference::getKey));
-        Map<ObjectReference, List<String>> knownKeysByImage = state == null ? Map.of() : keysByImage;
-        MapDifference<ObjectReference, List<String>> images = Maps.difference(knownKeysByImage, newKeysByImage);
-        images.entriesOnlyOnLeft().values().forEach(removedKeys::addAll);
-        images.entriesOnlyOnRight().values().forEach(keys::addAll);
+        // After a failure in between, the next update counts all references again.
+        lastState = null;
+        if (state == null) {
+            referenceCounts.replaceAll((_, _) -> 0);
+            newState.visitObjects(object -> addReference(object.getKey()));
+            newKeysByImage.values().forEach(keys -> keys.forEach(this::addReference));
+            referenceCounts.object2IntEntrySet().stream()
+                    .filter(entry -> entry.getIntValue() == 0)
+                    .map(entry -> entry.getKey().formatKey())
+                    .toList()
+                    .forEach(this::removeReference);
+        } else {
+            MapDifference<ObjectReference, List<String>> images = Maps.difference(keysByImage, newKeysByImage);
+            newState.visitObjectsChangedFrom(state, object -> addReference(object.getKey()));
+            images.entriesOnlyOnRight().values().forEach(keys -> keys.forEach(this::addReference));
+            state.visitObjectsChangedFrom(newState, object -> removeReference(object.getKey()));
+            images.entriesOnlyOnLeft().values().forEach(keys -> keys.forEach(this::removeReference));
+        }
         keysByImage = newKeysByImage;
         lastState = new SoftReference<>(newState);
-        added.forEach(object -> keys.add(object.getKey()));
-        for (String key : removedKeys) {
-            if (keys.remove(key, 1) == 1) {
-                releasedKeys.add(key);
-            }
-        }
         candidates.addAll(releasedKeys);
-        candidates.removeIf(keys::contains);
+        candidates.removeIf(this::containsKey);
+    }
+
+    private void addReference(String key) {
+        referenceCounts.addTo(PackedKey.packKey(key), 1);
+    }
+
+    private void removeReference(String key) {
+        PackedKey packed = PackedKey.packKey(key);
+        if (referenceCounts.addTo(packed, -1) <= 1) {
+            referenceCounts.removeInt(packed);
+            releasedKeys.add(key);
+        }
     }
 
     /** Returns whether the state of the last update refers to {@code key}. */
     boolean containsKey(String key) {
-        return keys.contains(key);
+        return referenceCounts.containsKey(PackedKey.packKey(key));
     }
 
     /** Makes {@code unmarkedKeys} candidates of the next update. */

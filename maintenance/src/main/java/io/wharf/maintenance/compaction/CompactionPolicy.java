@@ -8,7 +8,7 @@ import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.partial.BaseUsage;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +25,12 @@ final class CompactionPolicy {
 
     /** The files from index {@code start} to {@code end - 1}. */
     record Range(int start, int end, long liveRowCount) {}
+
+    /** {@code candidates} are runs of consecutive segments of {@code table}. Each ends with the segment that stops it, so that no merge spans a gap. */
+    record Inspection(TableSnapshot table, List<Segment> candidates) {}
+
+    /** With more candidates, a pass over all files is faster than a search for each. */
+    private static final int MIN_FILES_PER_CANDIDATE = 16;
 
     /** No merge or purge takes such a file. */
     private static final FileSize BUSY_FILE = new FileSize(0, 0, true);
@@ -79,18 +85,33 @@ final class CompactionPolicy {
         return rowCount >= targetRowCount * FINAL_FLUSH_FRACTION || deletedCount > rowCount / 2;
     }
 
+    /** Finds the files of {@code table} whose merge or purge may be due. It examines only those of {@code previous}, and what has changed since. */
+    Inspection inspectTable(TableSnapshot table, @Nullable Inspection previous) {
+        List<Segment> segments = previous == null
+                        || previous.candidates.size() > table.getSegments().size() / MIN_FILES_PER_CANDIDATE
+                ? List.copyOf(table.getSegments())
+                : listNeighborhoods(table, previous);
+        List<FileSize> sizes = segments.stream().map(this::measureSegment).toList();
+        List<Segment> candidates = new ArrayList<>();
+        for (int start = 0, end = 1; end <= segments.size(); end++) {
+            if (end == segments.size() || !isMergeable(sizes.get(end - 1))) {
+                if (findMerge(sizes, start, end).isPresent()
+                        || sizes.subList(start, end).stream().anyMatch(CompactionPolicy::hasTooManyDeletes)) {
+                    candidates.addAll(segments.subList(start, end));
+                }
+                start = end;
+            }
+        }
+        return new Inspection(table, candidates);
+    }
+
     /**
      * Returns the files of the cheapest merge or, if none is due, the file with the most deleted rows over the limit.
      *
-     * @param settled a snapshot of the table for which the result was empty, or null. Only what differs from it is examined
      * @param isBusy whether a running compaction has the file
      */
-    List<Segment> chooseCompaction(TableSnapshot table, @Nullable TableSnapshot settled, Predicate<Segment> isBusy) {
-        // Bases become due for a purge when their partial rows are deleted or materialized.
-        List<Segment> segments = settled == null || settled.hasPartialRows()
-                ? List.copyOf(table.getSegments())
-                : listCandidates(table, settled);
-        return chooseAmong(table, segments, isBusy);
+    List<Segment> chooseCompaction(Inspection inspection, Predicate<Segment> isBusy) {
+        return chooseAmong(inspection.table, inspection.candidates, isBusy);
     }
 
     /**
@@ -99,11 +120,9 @@ final class CompactionPolicy {
      */
     List<Segment> confirmCompaction(TableSnapshot table, List<Long> firstRowIds) {
         List<Segment> segments = table.getSegments();
-        int start = Collections.binarySearch(
-                Lists.transform(segments, segment -> segment.data().getFirstRowId()), firstRowIds.getFirst());
-        List<Segment> files = start < 0
-                ? List.of()
-                : List.copyOf(segments.subList(start, Math.min(segments.size(), start + firstRowIds.size())));
+        int start = table.countSegmentsBefore(firstRowIds.getFirst());
+        List<Segment> files =
+                List.copyOf(segments.subList(start, Math.min(segments.size(), start + firstRowIds.size())));
         boolean isDue = Lists.transform(files, file -> file.data().getFirstRowId())
                         .equals(firstRowIds)
                 && (files.size() > 1 || !chooseAmong(table, files, _ -> false).isEmpty());
@@ -141,13 +160,15 @@ final class CompactionPolicy {
                 files.stream().filter(this::awaitsMaterialization).findFirst();
         if (first.isPresent()) {
             RowIdSpace space = RowIdSpace.findSpace(first.get());
-            return table.getSegments().stream()
-                    .dropWhile(segment -> !awaitsMaterialization(segment))
+            return IntStream.range(
+                            table.countSegmentsBefore(first.get().data().getFirstRowId()),
+                            table.getSegments().size())
+                    .mapToObj(table.getSegments()::get)
                     .takeWhile(segment -> awaitsMaterialization(segment) && RowIdSpace.findSpace(segment) == space)
                     .limit(MAX_MATERIALIZED_FILE_COUNT)
                     .toList();
         }
-        return usage.estimateGarbageRowCount() > MAX_DELETED_FRACTION * Math.max(targetRowCount, table.getRowCount())
+        return usage.hasMoreGarbageRows(MAX_DELETED_FRACTION * Math.max(targetRowCount, table.getRowCount()))
                 ? files.stream()
                         .filter(file -> !usage.listRetiredBases(file).isEmpty())
                         .limit(1)
@@ -203,22 +224,35 @@ final class CompactionPolicy {
                 index -> files.get(index).rowCount() - files.get(index).liveRowCount();
         return IntStream.range(0, files.size())
                 .boxed()
-                .filter(index -> countDeletedRows.applyAsInt(index)
-                        > MAX_DELETED_FRACTION * files.get(index).rowCount())
+                .filter(index -> hasTooManyDeletes(files.get(index)))
                 .max(Comparator.comparingInt(countDeletedRows))
                 .map(index -> new Range(index, index + 1, files.get(index).liveRowCount()));
     }
 
+    private static boolean hasTooManyDeletes(FileSize file) {
+        return file.rowCount() - file.liveRowCount() > MAX_DELETED_FRACTION * file.rowCount();
+    }
+
     /**
-     * Returns the changed segments and the mergeable files around them. Each run ends with the segment that stops it, so
+     * Returns the changed segments, the earlier candidates and the mergeable files around them. Each run ends with the segment that stops it, so
      * that no merge spans a gap in the result.
      */
-    private List<Segment> listCandidates(TableSnapshot table, TableSnapshot settled) {
+    private List<Segment> listNeighborhoods(TableSnapshot table, Inspection previous) {
         List<Segment> segments = table.getSegments();
         IntPredicate isMergeableAt = index -> isMergeable(measureSegment(segments.get(index)));
         List<Segment> candidates = new ArrayList<>();
         int end = 0;
-        for (int changedIndex : table.findChangedIndexes(settled)) {
+        int[] changedIndexes = IntStream.concat(
+                        Arrays.stream(table.findChangedIndexes(previous.table)),
+                        previous.candidates.stream()
+                                .mapToInt(segment ->
+                                        table.countSegmentsBefore(segment.data().getFirstRowId())))
+                .sorted()
+                .toArray();
+        for (int changedIndex : changedIndexes) {
+            if (changedIndex < end - 1) {
+                continue;
+            }
             int start = Math.max(changedIndex, end);
             while (start > end && isMergeableAt.test(start - 1)) {
                 start--;

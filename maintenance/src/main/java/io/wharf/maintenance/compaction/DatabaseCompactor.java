@@ -147,9 +147,7 @@ final class DatabaseCompactor {
         long nextPartialInspectionNanos = Long.MIN_VALUE;
         final Map<Long, Long> sealedNanosByRowId = new HashMap<>();
 
-        /** The last snapshot in which no compaction was due. */
-        @Nullable
-        TableSnapshot settled;
+        CompactionPolicy.@Nullable Inspection inspection;
 
         TableProgress(IndexScheduler indexes, ProjectionScheduler projections) {
             this.indexes = indexes;
@@ -267,7 +265,6 @@ final class DatabaseCompactor {
         if (!newShare.equals(share)) {
             share = newShare;
             workPending = true;
-            tables.values().forEach(progress -> progress.settled = null);
         }
         int formatVersion = clusterFormat.getVersion();
         if (!workPending && latestVersion <= inspectedVersion && formatVersion == inspectedFormatVersion) {
@@ -407,24 +404,15 @@ final class DatabaseCompactor {
                 .filter(key -> !isBlocked(key, progress))
                 .toList();
         int runningCount = compactionPool.getWriterCount() - freeSlots.size();
+        CompactionPolicy.Inspection inspection = policy.inspectTable(table, progress.inspection);
+        progress.inspection = inspection;
         List<Segment> inputs = runningCount >= slotCount
                 ? List.of()
                 : policy.chooseCompaction(
-                        table,
-                        progress.settled,
+                        inspection,
                         file -> !fileShare.hasUnit(file.data().getFirstRowId() / SHARED_ROW_ID_COUNT)
                                 || (runningCount > 0 && isBlocked(createCompactionKey(file), progress)));
-        if (runningCount == 0 && inputs.isEmpty()) {
-            progress.settled = table;
-        } else {
-            workPending = true;
-            TableSnapshot settled = progress.settled;
-            // The settled snapshot would keep its unflushed rows in the heap for as long as compactions run or fail.
-            if (settled != null
-                    && sumSizeBytes(settled.getTail()) > maxTailBytes * TAIL_PRESSURE_FRACTION / tables.size()) {
-                progress.settled = null;
-            }
-        }
+        workPending |= runningCount > 0 || !inputs.isEmpty();
         if (!inputs.isEmpty()) {
             List<Long> firstRowIds =
                     inputs.stream().map(file -> file.data().getFirstRowId()).toList();

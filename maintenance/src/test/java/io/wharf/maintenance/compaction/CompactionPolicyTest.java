@@ -99,25 +99,26 @@ class CompactionPolicyTest {
             state = state.applyChanges(Workspace.begin(state)
                     .applySchemaChanges(List.of(new SchemaChange.CreateRelation(table)))
                     .toChanges());
-            TableSnapshot settled = state.getTable(TABLE_ID);
+            CompactionPolicy.Inspection inspection = null;
             int compactionCount = 0;
             for (int step = 0; step < 2000; step++) {
-                List<Segment> expected = policy.chooseCompaction(state.getTable(TABLE_ID), null, _ -> false);
-                assertThat(policy.chooseCompaction(state.getTable(TABLE_ID), settled, _ -> false))
-                        .isEqualTo(expected);
+                TableSnapshot snapshot = state.getTable(TABLE_ID);
+                List<Segment> expected = policy.chooseCompaction(
+                        new CompactionPolicy.Inspection(snapshot, List.copyOf(snapshot.getSegments())), _ -> false);
+                inspection = policy.inspectTable(snapshot, inspection);
+                assertThat(policy.chooseCompaction(inspection, _ -> false)).isEqualTo(expected);
                 if (!expected.isEmpty()) {
                     List<Long> firstRowIds = expected.stream()
                             .map(file -> file.data().getFirstRowId())
                             .toList();
                     assertThat(policy.confirmCompaction(state.getTable(TABLE_ID), firstRowIds))
                             .isEqualTo(expected);
-                    assertThat(policy.chooseCompaction(state.getTable(TABLE_ID), settled, expected::contains))
+                    assertThat(policy.chooseCompaction(inspection, expected::contains))
                             .noneMatch(expected::contains);
                 }
 
                 TransactionChanges.Builder changes =
                         TransactionChanges.newBuilder().setFormatVersion(FormatVersions.TRANSACTION_CHANGES);
-                settled = expected.isEmpty() ? state.getTable(TABLE_ID) : settled;
                 List<Segment> segments = state.getTable(TABLE_ID).getSegments();
                 if (!expected.isEmpty() && random.nextBoolean()) {
                     compactionCount++;

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * files and row groups. The range is implied by the join, so it removes no row of the result.
  */
 final class JoinKeyRanges {
+    private static final int MAX_SAMPLED_SEGMENT_COUNT = 512;
+
     /** The small table is read twice. */
     private static final int MIN_SIZE_RATIO = 16;
 
@@ -179,12 +181,15 @@ final class JoinKeyRanges {
                         new Expression.Constant(bound.getType(), bound.getValue(0)));
     }
 
-    /** Returns whether the file of an average row covers under half of the range of the column. */
+    /** Returns whether the file of an average row covers under half of the range of the column, by a sample of many files. */
     private static boolean isClustered(KeyColumn key) {
         DoubleSummaryStatistics bounds = new DoubleSummaryStatistics();
         double widthSum = 0;
         double rowCount = 0;
-        for (Segment segment : key.table.getSegments()) {
+        List<Segment> segments = key.table.getSegments();
+        int interval = Math.max(1, Math.ceilDiv(segments.size(), MAX_SAMPLED_SEGMENT_COUNT));
+        for (int index = 0; index < segments.size(); index += interval) {
+            Segment segment = segments.get(index);
             ColumnStatistics statistics =
                     segment.data() instanceof DataFile file ? file.findStatistics(key.columnId) : null;
             if (statistics != null

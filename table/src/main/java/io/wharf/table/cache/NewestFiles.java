@@ -1,17 +1,15 @@
 package io.wharf.table.cache;
 
-import com.google.common.collect.Lists;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TableSnapshot;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** Orders a table's files by how likely queries are to read them. */
 public final class NewestFiles {
-    /** More do not fit in the memory mappings of a node's caches. */
+    /** Bounds the work of a warm-up. Queries load older files on demand. */
     private static final int MAX_FILE_COUNT = 10_000;
 
     private NewestFiles() {}
@@ -20,7 +18,8 @@ public final class NewestFiles {
     public static List<DataFile> listFiles(TableSnapshot table) {
         List<Segment> segments = table.getSegments();
         List<List<Segment>> spaces = RowIdSpace.COMMITTED.stream()
-                .map(space -> segments.subList(findIndex(segments, space.firstId), findIndex(segments, space.endId))
+                .map(space -> segments.subList(
+                                table.countSegmentsBefore(space.firstId), table.countSegmentsBefore(space.endId))
                         .reversed())
                 .toList();
         List<DataFile> files = new ArrayList<>();
@@ -32,11 +31,5 @@ public final class NewestFiles {
             }
         }
         return files;
-    }
-
-    private static int findIndex(List<Segment> segments, long rowId) {
-        int index = Collections.binarySearch(
-                Lists.transform(segments, segment -> segment.data().getFirstRowId()), rowId);
-        return index < 0 ? -index - 1 : index;
     }
 }

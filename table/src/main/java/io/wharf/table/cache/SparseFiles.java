@@ -13,7 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** The operations on holes, which Java's file API lacks. */
-final class SparseFiles {
+public final class SparseFiles {
     private static final int O_RDWR_CLOEXEC = 0x80002;
     private static final int SEEK_DATA = 3;
     private static final int SEEK_HOLE = 4;
@@ -36,7 +36,7 @@ final class SparseFiles {
     private SparseFiles() {}
 
     /** Frees the disk space of {@code ranges}, which then read as zeros. */
-    static void punchHoles(Path path, List<ByteRange> ranges) throws IOException {
+    public static void punchHoles(Path path, List<ByteRange> ranges) throws IOException {
         runOnFile(path, descriptor -> {
             for (ByteRange range : ranges) {
                 if ((int) FALLOCATE.invokeExact(descriptor, PUNCH_HOLE_KEEP_SIZE, range.offset(), (long) range.length())

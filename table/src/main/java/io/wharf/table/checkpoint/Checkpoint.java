@@ -89,8 +89,9 @@ public final class Checkpoint {
                 objectsByHash.get(hash),
                 () -> uploader.uploadChunk(
                         state.getUploadScope().createCheckpointKey(),
-                        content.get()
+                        CheckpointChunk.newBuilder()
                                 .setFormatVersion(FormatVersions.CHECKPOINT_CHUNK)
+                                .mergeFrom(content.get().build())
                                 .build()
                                 .toByteString()));
         Map<Long, TableChunks> chunksByTableId = new HashMap<>();
@@ -116,11 +117,17 @@ public final class Checkpoint {
                         uploader,
                         table,
                         previous == null ? null : previous.chunksByTableId.get(definition.id()),
-                        objectsByHash);
+                        objectsByHash,
+                        indexChunkStore);
                 chunksByTableId.put(definition.id(), chunks);
                 relation.setCounters(table.encodeCounters());
-                RecentDeleteChunks.writeChunks(table.getTree(), indexChunkStore, relation);
-                relation.addAllIndexes(IndexChunks.writeIndexes(table.getIndexes(), indexChunkStore));
+                chunks.deleteChunks()
+                        .forEach(chunk -> relation.addRecentDeleteChunks(chunk.object())
+                                .addRecentDeleteChunkHashes(chunk.hash()));
+                relation.addAllIndexes(
+                        TableChunks.packsDescriptors(state.getStorage())
+                                ? IndexChunks.writePackedIndexes(table.getIndexes(), indexChunkStore)
+                                : IndexChunks.writeIndexes(table.getIndexes(), indexChunkStore));
                 relation.addAllProjections(ProjectionChunks.writeProjections(table.getProjections(), indexChunkStore));
                 chunks.chunks()
                         .forEach(chunk -> relation.addChunks(chunk.object()).addChunkHashes(chunk.hash()));

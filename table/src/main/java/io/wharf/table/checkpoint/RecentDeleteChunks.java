@@ -6,7 +6,6 @@ import io.wharf.table.deletes.SparseBitmap;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexChunks;
 import io.wharf.table.proto.CheckpointChunk;
-import io.wharf.table.proto.StateCheckpoint;
 import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;
@@ -21,7 +20,7 @@ import java.util.Objects;
  */
 final class RecentDeleteChunks {
     private static final int MAX_POSITION_COUNT = 4096;
-    private static final int ADDRESSES_PER_CHUNK = 1 << 18;
+    private static final int ADDRESSES_PER_CHUNK = 1 << 14;
 
     private RecentDeleteChunks() {}
 
@@ -46,14 +45,20 @@ final class RecentDeleteChunks {
                 && segment.getMask().getRecent().size() <= MAX_POSITION_COUNT;
     }
 
-    static void writeChunks(SegmentTree tree, IndexChunks.ChunkStore store, StateCheckpoint.Relation.Builder relation) {
+    /** Adds to {@code output} the chunks for the files whose first row ids are in {@code [fromRowId, toRowId)}. */
+    static void writeChunks(
+            SegmentTree tree,
+            long fromRowId,
+            long toRowId,
+            IndexChunks.ChunkStore store,
+            List<TableChunks.Chunk> output) {
         if (!tree.hasStoredSets()) {
             return;
         }
         RowIdSet.Builder addresses = new RowIdSet.Builder();
         int addressCount = 0;
-        for (TableSegment file : tree.listFoldableFiles(0, 1, Integer.MAX_VALUE)) {
-            if (hasSeparatePositions(tree, file)) {
+        for (TableSegment file : tree.listFoldableFiles(fromRowId, toRowId)) {
+            if (file.getFirstRowId() >= fromRowId && hasSeparatePositions(tree, file)) {
                 for (int position :
                         PagedMask.EMPTY.withRecent(file.getMask().getRecent()).subtractMask(PagedMask.EMPTY)) {
                     addresses.addId(file.getFirstRowId() + position);
@@ -61,24 +66,24 @@ final class RecentDeleteChunks {
                 }
             }
             if (addressCount >= ADDRESSES_PER_CHUNK) {
-                writeChunk(addresses.build(), store, relation);
+                output.add(writeChunk(tree, addresses.build(), store));
                 addresses = new RowIdSet.Builder();
                 addressCount = 0;
             }
         }
         if (addressCount > 0) {
-            writeChunk(addresses.build(), store, relation);
+            output.add(writeChunk(tree, addresses.build(), store));
         }
     }
 
-    private static void writeChunk(
-            RowIdSet addresses, IndexChunks.ChunkStore store, StateCheckpoint.Relation.Builder relation) {
+    private static TableChunks.Chunk writeChunk(SegmentTree tree, RowIdSet addresses, IndexChunks.ChunkStore store) {
         ByteString content = addresses.encodeSet();
         ByteString hash = ByteString.copyFrom(
                 Hashing.sha256().hashBytes(content.asReadOnlyByteBuffer()).asBytes());
-        relation.addRecentDeleteChunks(store.storeChunk(
-                        hash, () -> CheckpointChunk.newBuilder().setDeletedAddresses(content)))
-                .addRecentDeleteChunkHashes(hash);
+        return new TableChunks.Chunk(
+                Objects.requireNonNull(tree.findFloor(addresses.getFirstId())).getFirstRowId(),
+                store.storeChunk(hash, () -> CheckpointChunk.newBuilder().setDeletedAddresses(content)),
+                hash);
     }
 
     static SegmentTree applyChunk(SegmentTree tree, CheckpointChunk chunk) {

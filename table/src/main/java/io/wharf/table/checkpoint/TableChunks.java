@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.wharf.common.FormatFeature;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.FormatVersions;
+import io.wharf.table.index.IndexChunks;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.MemoryChunk;
@@ -17,15 +18,16 @@ import io.wharf.table.state.TableState;
 import io.wharf.table.write.UploadScope;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The chunk objects that hold {@code table} in a {@link Checkpoint}, ordered by first row id. */
-record TableChunks(TableState table, List<Chunk> chunks) {
+/** The chunk objects that hold {@code table} in a {@link Checkpoint}, ordered by first row id: those of its segments, and its {@link RecentDeleteChunks}. */
+record TableChunks(TableState table, List<Chunk> chunks, List<Chunk> deleteChunks) {
     private static final int AVERAGE_FILES_PER_CHUNK = 128;
     private static final int TAIL_CHUNKS_PER_TASK = 32;
     private static final int MIN_LARGE_ID_SET_BYTES = 32 << 10;
@@ -50,29 +52,31 @@ record TableChunks(TableState table, List<Chunk> chunks) {
             Uploader uploader,
             TableState table,
             @Nullable TableChunks previous,
-            Map<ByteString, ObjectReference> objectsByHash) {
+            Map<ByteString, ObjectReference> objectsByHash,
+            IndexChunks.ChunkStore store) {
         List<Chunk> oldChunks = previous != null
                         && previous.table.getDefinition().equals(table.getDefinition())
                         && previous.table.getTree().hasStoredSets()
                                 == table.getTree().hasStoredSets()
                 ? previous.chunks
                 : List.of();
-        List<Chunk> chunks = new ArrayList<>();
+        List<Chunk> oldDeleteChunks = previous == null || oldChunks.isEmpty() ? List.of() : previous.deleteChunks;
+        SegmentTree oldTree = previous == null || oldChunks.isEmpty() ? table.getTree() : previous.table.getTree();
+        List<TableSegment> differences = oldTree.listDifferences(table.getTree());
         List<List<TableSegment>> contents = new ArrayList<>();
-        if (previous == null || oldChunks.isEmpty()) {
-            splitIntoChunks(table.getTree(), 0, Long.MAX_VALUE, contents);
-        } else {
-            BitSet changed = previous.findChangedChunks(table);
-            int end = 0;
-            for (int start = changed.nextSetBit(0); start >= 0; start = changed.nextSetBit(end)) {
-                chunks.addAll(oldChunks.subList(end, start));
-                end = changed.nextClearBit(start);
-                long fromRowId = start == 0 ? 0 : oldChunks.get(start).firstRowId;
-                long toRowId = end == oldChunks.size() ? Long.MAX_VALUE : oldChunks.get(end).firstRowId;
-                splitIntoChunks(table.getTree(), fromRowId, toRowId, contents);
-            }
-            chunks.addAll(oldChunks.subList(end, oldChunks.size()));
-        }
+        List<Chunk> chunks = retainChunks(
+                oldChunks,
+                findChangedChunks(oldChunks, oldTree, table.getTree(), differences),
+                (fromRowId, toRowId) -> splitIntoChunks(table.getTree(), fromRowId, toRowId, contents));
+        BitSet changedDeleteChunks = new BitSet();
+        differences.forEach(segment -> changedDeleteChunks.set(findChunkIndex(oldDeleteChunks, segment)));
+        List<Chunk> deleteChunks = new ArrayList<>();
+        deleteChunks.addAll(retainChunks(
+                oldDeleteChunks,
+                changedDeleteChunks,
+                (fromRowId, toRowId) ->
+                        RecentDeleteChunks.writeChunks(table.getTree(), fromRowId, toRowId, store, deleteChunks)));
+        deleteChunks.sort(Comparator.comparingLong(Chunk::firstRowId));
         scope.storage()
                 .getTransferWorkers()
                 .mapInParallel(
@@ -86,7 +90,33 @@ record TableChunks(TableState table, List<Chunk> chunks) {
                                 .toList())
                 .forEach(chunks::addAll);
         chunks.sort(Comparator.comparingLong(Chunk::firstRowId));
-        return new TableChunks(table, chunks);
+        return new TableChunks(table, chunks, deleteChunks);
+    }
+
+    /** Returns the unchanged ones of {@code oldChunks}, and passes the first row id and the end of each range of others to {@code rangeWriter}. */
+    private static List<Chunk> retainChunks(List<Chunk> oldChunks, BitSet changed, BiConsumer<Long, Long> rangeWriter) {
+        List<Chunk> chunks = new ArrayList<>();
+        if (oldChunks.isEmpty()) {
+            rangeWriter.accept(0L, Long.MAX_VALUE);
+            return chunks;
+        }
+        int end = 0;
+        for (int start = changed.nextSetBit(0); start >= 0; start = changed.nextSetBit(end)) {
+            chunks.addAll(oldChunks.subList(end, start));
+            end = changed.nextClearBit(start);
+            rangeWriter.accept(
+                    start == 0 ? 0 : oldChunks.get(start).firstRowId,
+                    end == oldChunks.size() ? Long.MAX_VALUE : oldChunks.get(end).firstRowId);
+        }
+        chunks.addAll(oldChunks.subList(end, oldChunks.size()));
+        return chunks;
+    }
+
+    /** Returns the index of the chunk whose range has the first row id of {@code segment}. The first range starts at 0. */
+    private static int findChunkIndex(List<Chunk> chunks, TableSegment segment) {
+        int searchResult =
+                Collections.binarySearch(Lists.transform(chunks, Chunk::firstRowId), segment.getFirstRowId());
+        return searchResult >= 0 ? searchResult : Math.max(0, -searchResult - 2);
     }
 
     static boolean packsDescriptors(TableStorage storage) {
@@ -125,19 +155,18 @@ record TableChunks(TableState table, List<Chunk> chunks) {
     }
 
     /** A chunk of files also counts if the next one changed, because the boundary between them may have gone. */
-    private BitSet findChangedChunks(TableState newTable) {
-        long[] firstRowIds = chunks.stream().mapToLong(Chunk::firstRowId).toArray();
+    private static BitSet findChangedChunks(
+            List<Chunk> chunks, SegmentTree oldTree, SegmentTree newTree, List<TableSegment> differences) {
         BitSet changed = new BitSet();
-        for (TableSegment segment : table.getTree().listDifferences(newTable.getTree())) {
-            TableSegment oldSegment = table.getTree().findSegment(segment.getFirstRowId());
-            TableSegment newSegment = newTable.getTree().findSegment(segment.getFirstRowId());
+        for (TableSegment segment : differences) {
+            TableSegment oldSegment = oldTree.findSegment(segment.getFirstRowId());
+            TableSegment newSegment = newTree.findSegment(segment.getFirstRowId());
             if (oldSegment != null
                     && newSegment != null
-                    && RecentDeleteChunks.haveSameRecord(newTable.getTree(), oldSegment, newSegment)) {
+                    && RecentDeleteChunks.haveSameRecord(newTree, oldSegment, newSegment)) {
                 continue;
             }
-            int searchResult = Arrays.binarySearch(firstRowIds, segment.getFirstRowId());
-            int index = searchResult >= 0 ? searchResult : Math.max(0, -searchResult - 2);
+            int index = findChunkIndex(chunks, segment);
             changed.set(index > 0 && !chunks.get(index - 1).hash.isEmpty() ? index - 1 : index, index + 1);
         }
         return changed;

@@ -11,6 +11,7 @@ import io.wharf.table.write.UploadScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
  * An <b>image</b> is a checkpoint of one table that outlasts the log. Its root and chunks are data objects, and it shares all other
@@ -45,9 +46,16 @@ public final class TableImages {
 
     /** Returns {@link DatabaseState#listObjects}, and the objects of the images of {@code state}. */
     public static List<ObjectReference> listAllObjects(DatabaseState state) {
-        List<ObjectReference> objects = new ArrayList<>(state.listObjects());
-        state.getPositions().listImages().forEach(image -> objects.addAll(listObjects(state.getUploadScope(), image)));
+        List<ObjectReference> objects = new ArrayList<>();
+        visitAllObjects(state, objects::add);
         return objects;
+    }
+
+    public static void visitAllObjects(DatabaseState state, Consumer<ObjectReference> visitor) {
+        state.visitObjects(visitor);
+        state.getPositions()
+                .listImages()
+                .forEach(image -> listObjects(state.getUploadScope(), image).forEach(visitor));
     }
 
     private static StateCheckpoint readRoot(UploadScope scope, ObjectReference image) {

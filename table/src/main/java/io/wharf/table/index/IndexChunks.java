@@ -3,6 +3,7 @@ package io.wharf.table.index;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.IndexPart;
 import io.wharf.table.proto.IndexRecord;
@@ -16,6 +17,7 @@ import java.util.function.Supplier;
 /** Stores indexes in a checkpoint. The parts of a long run are in chunks, which later checkpoints reuse without encoding them. */
 public final class IndexChunks {
     private static final int PARTS_PER_CHUNK = 128;
+    private static final int BLOCKS_PER_CHUNK = 8;
 
     /** Returns the object of the chunk that {@code hash} identifies, after uploading {@code content} if there is none. */
     public interface ChunkStore {
@@ -24,11 +26,39 @@ public final class IndexChunks {
 
     private IndexChunks() {}
 
+    /** Writes the blocks of each run as the heap has them, which needs cluster format version 7. */
+    public static List<IndexRecord> writePackedIndexes(TableIndexes indexes, ChunkStore store) {
+        return indexes.encodeContent(run -> writePackedRun(run, store));
+    }
+
     public static List<IndexRecord> writeIndexes(TableIndexes indexes, ChunkStore store) {
         return indexes.encodeContent(run -> writeRun(run, store));
     }
 
-    /** Chunks end at multiples of a part number, so a merge changes only the first chunk of an input. */
+    /** Chunks end at multiples of a block number, so a merge changes only the first chunk of an input. */
+    private static IndexRunRecord.Builder writePackedRun(IndexRun run, ChunkStore store) {
+        PartList parts = run.getParts();
+        IndexRunRecord.Builder stored = run.encodeRun(parts.countPackedParts())
+                .addAllShares(run.getShares())
+                .setSkippedPartCount(parts.getSkippedCount());
+        int firstBlockNumber = (run.getFirstPartNumber() - parts.getSkippedCount()) / PartBlock.PART_COUNT;
+        for (int start = 0, end; start < parts.getBlocks().size(); start = end) {
+            end = Math.min(
+                    parts.getBlocks().size(), start + BLOCKS_PER_CHUNK - (firstBlockNumber + start) % BLOCKS_PER_CHUNK);
+            List<PartBlock> blocks = parts.getBlocks().subList(start, end);
+            ByteString hash = ByteString.copyFrom(Hashing.combineOrdered(Lists.transform(blocks, PartBlock::getHash))
+                    .asBytes());
+            stored.addPartChunkHashes(hash)
+                    .addPartChunks(store.storeChunk(
+                            hash,
+                            () -> CheckpointChunk.newBuilder()
+                                    .setFormatVersion(FormatVersions.LATEST_CHECKPOINT_CHUNK)
+                                    .addAllIndexPartBlocks(Lists.transform(blocks, PartBlock::getRecord))));
+        }
+        return stored;
+    }
+
+    /** The same with unpacked parts. Chunks end at multiples of a part number. */
     private static IndexRunRecord.Builder writeRun(IndexRun run, ChunkStore store) {
         int chunkedPartCount = Math.max(0, run.getParts().size() - run.getEndPartNumber() % PARTS_PER_CHUNK);
         IndexRunRecord.Builder stored = run.encodeRun(chunkedPartCount).addAllShares(run.getShares());
@@ -56,7 +86,10 @@ public final class IndexChunks {
         IndexRecord.Builder index = stored.toBuilder().clearRuns();
         for (IndexRunRecord run : stored.getRunsList()) {
             IndexRunRecord.Builder complete = run.toBuilder().clearParts();
-            readChunks.apply(run.getPartChunksList()).forEach(chunk -> complete.addAllParts(chunk.getIndexPartsList()));
+            readChunks
+                    .apply(run.getPartChunksList())
+                    .forEach(chunk -> complete.addAllParts(chunk.getIndexPartsList())
+                            .addAllBlocks(chunk.getIndexPartBlocksList()));
             index.addRuns(complete.addAllParts(run.getPartsList()));
         }
         return index.build();

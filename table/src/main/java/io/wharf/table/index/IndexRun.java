@@ -3,36 +3,30 @@ package io.wharf.table.index;
 import com.google.common.collect.Lists;
 import io.wharf.table.merge.MergeShares;
 import io.wharf.table.proto.IndexMergeShare;
-import io.wharf.table.proto.IndexPart;
 import io.wharf.table.proto.IndexRunRecord;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.run.KeySpan;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A sorted run: parts whose entries ascend from each to the next. Immutable; compared by identity. */
 public final class IndexRun {
     private final long id;
     private final int firstPartNumber;
-    private final List<RunPart> parts;
+    private final PartList parts;
     private final List<Long> inputRunIds;
     private final List<IndexMergeShare> shares;
-    private final long entryCount;
-    private final long heapBytes;
 
     private IndexRun(
-            long id, int firstPartNumber, List<RunPart> parts, List<Long> inputRunIds, List<IndexMergeShare> shares) {
+            long id, int firstPartNumber, PartList parts, List<Long> inputRunIds, List<IndexMergeShare> shares) {
         this.shares = shares;
         this.id = id;
         this.firstPartNumber = firstPartNumber;
-        this.parts = List.copyOf(parts);
+        this.parts = parts;
         this.inputRunIds = inputRunIds;
-        heapBytes = parts.stream().mapToLong(RunPart::estimateHeapBytes).sum();
-        entryCount = parts.stream()
-                .mapToLong(part -> part.getDescriptor().getEntryCount())
-                .sum();
     }
 
     /** Adds {@code rowIdOffset} to the ids of {@code stored}. */
@@ -40,11 +34,7 @@ public final class IndexRun {
         return new IndexRun(
                 stored.getId(),
                 stored.getFirstPartNumber(),
-                stored.getPartsList().stream()
-                        .map(part -> new RunPart(part.toBuilder()
-                                .setRowIdOffset(part.getRowIdOffset() + rowIdOffset)
-                                .build()))
-                        .toList(),
+                PartList.decodeParts(stored, rowIdOffset),
                 stored.getInputRunIdsList(),
                 stored.getSharesList().stream().map(IndexRun::detachShare).toList());
     }
@@ -66,7 +56,7 @@ public final class IndexRun {
                 .addAllParts(Lists.transform(parts.subList(firstPartIndex, parts.size()), RunPart::getDescriptor));
     }
 
-    long getId() {
+    public long getId() {
         return id;
     }
 
@@ -74,11 +64,11 @@ public final class IndexRun {
         return firstPartNumber;
     }
 
-    int getEndPartNumber() {
+    public int getEndPartNumber() {
         return firstPartNumber + parts.size();
     }
 
-    List<RunPart> getParts() {
+    PartList getParts() {
         return parts;
     }
 
@@ -109,65 +99,52 @@ public final class IndexRun {
     }
 
     long getHeapBytes() {
-        return heapBytes;
+        return parts.getHeapBytes();
     }
 
     public long getEntryCount() {
-        return entryCount;
+        return parts.getEntryCount();
     }
 
-    public List<ObjectReference> listObjects() {
-        return Stream.concat(
-                        parts.stream().map(RunPart::getDescriptor),
-                        shares.stream().flatMap(share -> share.getPartsList().stream()))
-                .map(IndexPart::getObject)
-                .toList();
+    /** Visits the objects of the parts and of the staged shares. See {@link PartList#visitDescriptors}. */
+    void visitObjects(Set<PartBlock> excludedBlocks, Consumer<ObjectReference> visitor) {
+        parts.visitDescriptors(excludedBlocks, part -> visitor.accept(part.getObject()));
+        shares.forEach(share -> share.getPartsList().forEach(part -> visitor.accept(part.getObject())));
+    }
+
+    long computeObjectBytes() {
+        return parts.computeObjectBytes()
+                + shares.stream()
+                        .flatMap(share -> share.getPartsList().stream())
+                        .mapToLong(part -> part.getObject().getSizeBytes())
+                        .sum();
     }
 
     IndexRun removeFirstParts(int partCount) {
         return partCount == 0
                 ? this
-                : new IndexRun(
-                        id, firstPartNumber + partCount, parts.subList(partCount, parts.size()), inputRunIds, shares);
+                : new IndexRun(id, firstPartNumber + partCount, parts.removeFirstParts(partCount), inputRunIds, shares);
     }
 
     /** Returns this run followed by the parts of {@code continuation}, with the inputs of that. The staged shares are discarded. */
     IndexRun appendRun(IndexRun continuation) {
         return new IndexRun(
-                id,
-                firstPartNumber,
-                Stream.concat(parts.stream(), continuation.parts.stream()).toList(),
-                continuation.inputRunIds,
-                List.of());
+                id, firstPartNumber, parts.appendParts(continuation.parts), continuation.inputRunIds, List.of());
     }
 
     /** Returns the index of the first part that does not end before {@code span}. */
     int findFirstPart(KeySpan span) {
-        return countLeadingParts(part -> part.endsBefore(span));
+        return parts.countLeadingParts(part -> part.endsBefore(span));
     }
 
     /** Returns the index of the first part that starts after {@code span}. */
     int findEndPart(KeySpan span) {
-        return countLeadingParts(part -> !part.startsAfter(span));
+        return parts.countLeadingParts(part -> !part.startsAfter(span));
     }
 
     /** Returns the number of parts that have no entry after {@code position}. */
     int countPartsBefore(EntryPosition position) {
-        return countLeadingParts(
+        return parts.countLeadingParts(
                 part -> EntryPosition.createAfter(part.getDescriptor()).compareTo(position) <= 0);
-    }
-
-    private int countLeadingParts(Predicate<RunPart> isLeading) {
-        int low = 0;
-        int high = parts.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (isLeading.test(parts.get(middle))) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 }

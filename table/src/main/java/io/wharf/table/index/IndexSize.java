@@ -1,10 +1,8 @@
 package io.wharf.table.index;
 
-import io.wharf.table.DataFile;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.state.ProjectionAccess;
-import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.TableState;
 import java.util.List;
 import java.util.Objects;
@@ -46,9 +44,7 @@ public record IndexSize(
     }
 
     private static long countFiles(TableState table) {
-        return table.getSegments().stream()
-                .filter(segment -> segment.data() instanceof DataFile)
-                .count();
+        return table.measureSize().fileCount();
     }
 
     private static IndexSize measureIndex(TableState table, IndexLayout layout) {
@@ -58,10 +54,7 @@ public record IndexSize(
                 layout.getDefinition().name(),
                 index.runs().size(),
                 index.countEntries(),
-                index.runs().stream()
-                        .flatMap(run -> run.listObjects().stream())
-                        .mapToLong(ObjectReference::getSizeBytes)
-                        .sum(),
+                index.runs().stream().mapToLong(IndexRun::computeObjectBytes).sum(),
                 uncoveredFileCount,
                 uncoveredFileCount == 0 ? 1 : 1 - (double) uncoveredFileCount / countFiles(table));
     }

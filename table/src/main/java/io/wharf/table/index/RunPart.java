@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One object of an {@link IndexRun}, and the reads of it. Thread-safe. */
 final class RunPart {
     /** This object, its descriptor and the object key. */
-    private static final int OVERHEAD_BYTES = 480;
+    private static final int OVERHEAD_BYTES = 720;
 
     private final IndexPart descriptor;
     private final byte[] firstKey;

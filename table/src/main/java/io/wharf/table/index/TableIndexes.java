@@ -1,5 +1,6 @@
 package io.wharf.table.index;
 
+import com.google.common.collect.Sets;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.proto.IndexPart;
 import io.wharf.table.proto.IndexRecord;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -164,13 +166,14 @@ public record TableIndexes(
                 .toList();
     }
 
-    /** Returns the objects of the runs that {@code other} does not have. */
-    public List<ObjectReference> listObjectsChangedFrom(TableIndexes other) {
+    /** Visits the objects of the runs that {@code other} does not have, without the blocks of parts that both have. */
+    public void visitObjectsChangedFrom(TableIndexes other, Consumer<ObjectReference> visitor) {
+        Set<IndexRun> runs = streamRuns().collect(Collectors.toSet());
         Set<IndexRun> otherRuns = other.streamRuns().collect(Collectors.toSet());
-        return streamRuns()
-                .filter(run -> !otherRuns.contains(run))
-                .flatMap(run -> run.listObjects().stream())
-                .toList();
+        Set<PartBlock> otherBlocks = Sets.difference(otherRuns, runs).stream()
+                .flatMap(run -> run.getParts().getWholeBlocks().stream())
+                .collect(Collectors.toSet());
+        streamRuns().filter(run -> !otherRuns.contains(run)).forEach(run -> run.visitObjects(otherBlocks, visitor));
     }
 
     private Stream<IndexRun> streamRuns() {

@@ -65,12 +65,18 @@ public final class BaseUsage {
 
     /** Returns about how many deleted rows of {@code file} are the bases of live rows. */
     public int estimateReferenceCount(DataFile file) {
-        return (int) Math.round(referenceCountsByKey.getOrDefault(file.getObjectKey(), 0.0));
+        return (int) Math.round(
+                referenceCountsByKey.isEmpty() ? 0.0 : referenceCountsByKey.getOrDefault(file.readObjectKey(), 0.0));
     }
 
-    /** Returns about how many complete rows of retired bases are stored although no live row inherits from them. */
-    public long estimateGarbageRowCount() {
-        return retiredKeys.get().stream()
+    /** Returns whether retired bases store over about {@code rowCount} complete rows from which no live row inherits. */
+    public boolean hasMoreGarbageRows(double rowCount) {
+        // Only the second sum visits all files.
+        return countUnusedRows(rowCountsByKey.keySet()) > rowCount && countUnusedRows(retiredKeys.get()) > rowCount;
+    }
+
+    private long countUnusedRows(Set<String> baseKeys) {
+        return baseKeys.stream()
                 .mapToLong(key -> Math.max(
                         0,
                         rowCountsByKey.getOrDefault(key, 0) - Math.round(referenceCountsByKey.getOrDefault(key, 0.0))))
@@ -94,7 +100,7 @@ public final class BaseUsage {
                 .collect(Collectors.toCollection(HashSet::new));
         for (Segment segment : keys.isEmpty() ? List.<Segment>of() : table.getSegments()) {
             if (segment.data() instanceof DataFile file) {
-                keys.remove(file.getObjectKey());
+                keys.remove(file.readObjectKey());
             }
         }
         return keys;

@@ -25,6 +25,7 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.write.UploadScope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -259,21 +260,33 @@ public final class DatabaseState implements DatabaseSnapshot {
      */
     public List<ObjectReference> listObjectsChangedFrom(DatabaseState other) {
         List<ObjectReference> objects = new ArrayList<>();
+        visitObjectsChangedFrom(other, objects::add);
+        return objects;
+    }
+
+    /** Like {@link #listObjects}, whose result takes more heap than the state. */
+    public void visitObjects(Consumer<ObjectReference> visitor) {
+        visitObjectsChangedFrom(createEmpty(getStorage(), scope.databasePrefix()), visitor);
+    }
+
+    public void visitObjectsChangedFrom(DatabaseState other, Consumer<ObjectReference> visitor) {
         tables.forEach((tableId, table) -> {
             TableState otherTable = other.tables.get(tableId);
-            objects.addAll(table.getIndexes()
-                    .listObjectsChangedFrom(otherTable == null ? TableIndexes.NONE : otherTable.getIndexes()));
-            objects.addAll(table.getProjections().listObjectsChangedFrom(other.getProjections(tableId)));
-            for (TableSegment segment :
-                    table.getTree().subtractTree(otherTable == null ? SegmentTree.EMPTY : otherTable.getTree())) {
+            table.getIndexes()
+                    .visitObjectsChangedFrom(otherTable == null ? TableIndexes.NONE : otherTable.getIndexes(), visitor);
+            table.getProjections()
+                    .listObjectsChangedFrom(other.getProjections(tableId))
+                    .forEach(visitor);
+            for (TableSegment segment : table.getTree().subtractTree(other.getTree(tableId))) {
+                List<ObjectReference> objects = new ArrayList<>();
                 if (segment.getRows() instanceof StoredFile file) {
                     file.addObjects(objects);
                 }
                 segment.getRows().addBaseObjects(objects);
                 segment.addSetObjects(objects);
+                objects.forEach(visitor);
             }
         });
-        return objects;
     }
 
     /** Returns the files that {@code changes} add to the tables that this state has, unless they store other column types. */

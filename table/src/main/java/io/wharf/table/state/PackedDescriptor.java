@@ -10,7 +10,6 @@ import io.wharf.table.encoding.ByteReader;
 import io.wharf.table.encoding.ByteWriter;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.FileShapeRecord;
-import io.wharf.table.proto.FileShapeRecord.KeyPattern;
 import io.wharf.table.proto.FileStatistics;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
@@ -60,15 +59,15 @@ public final class PackedDescriptor {
                 .setHasBases(descriptor.hasBases());
         ByteWriter head = new ByteWriter(256);
         DataFileDescriptor.Builder remainder = descriptor.toBuilder().clearStatistics();
-        KeyPattern objectKey = PackedKeys.tryWriteKey(descriptor.getObject().getKey(), head);
-        if (objectKey != null) {
-            record.setObjectKey(objectKey);
+        PackedKey objectKey = PackedKey.packKey(descriptor.getObject().getKey());
+        if (objectKey.tryWriteKey(head)) {
+            record.setObjectKey(objectKey.pattern());
             remainder.getObjectBuilder().clearKey();
         }
-        KeyPattern keyIndexKey =
-                PackedKeys.tryWriteKey(descriptor.getKeyIndex().getObject().getKey(), head);
-        if (keyIndexKey != null) {
-            record.setKeyIndexKey(keyIndexKey);
+        PackedKey keyIndexKey =
+                PackedKey.packKey(descriptor.getKeyIndex().getObject().getKey());
+        if (keyIndexKey.tryWriteKey(head)) {
+            record.setKeyIndexKey(keyIndexKey.pattern());
             remainder.getKeyIndexBuilder().getObjectBuilder().clearKey();
         }
         FileShape shape = FileShape.internShape(record.build().toByteString());
@@ -131,9 +130,12 @@ public final class PackedDescriptor {
         ByteReader input = new ByteReader(ByteBuffer.wrap(content));
         int headBytes = input.readCount();
         int endOffset = input.getBuffer().position() + headBytes;
-        String objectKey = shape.record.hasObjectKey() ? PackedKeys.readKey(shape.record.getObjectKey(), input) : null;
-        String keyIndexKey =
-                shape.record.hasKeyIndexKey() ? PackedKeys.readKey(shape.record.getKeyIndexKey(), input) : null;
+        String objectKey = shape.record.hasObjectKey()
+                ? PackedKey.readKey(shape.record.getObjectKey(), input).formatKey()
+                : null;
+        String keyIndexKey = shape.record.hasKeyIndexKey()
+                ? PackedKey.readKey(shape.record.getKeyIndexKey(), input).formatKey()
+                : null;
         DataFileDescriptor.Builder head = DataFileDescriptor.newBuilder();
         try {
             head.mergeFrom(

@@ -54,6 +54,14 @@ public final class SegmentTree {
         return node == null ? 0 : node.liveRowCount;
     }
 
+    long getFileBytes() {
+        return getFileBytes(root);
+    }
+
+    private static long getFileBytes(@Nullable Node node) {
+        return node == null ? 0 : node.fileBytes;
+    }
+
     public int size() {
         return getSize(root);
     }
@@ -141,6 +149,14 @@ public final class SegmentTree {
                 node -> node.maxFoldableBytes >= minBytes,
                 file -> file.getFoldableBytes() >= minBytes,
                 maxCount);
+    }
+
+    /** Returns, in order, the files with something to fold whose ids overlap {@code [fromRowId, toRowId)}. */
+    public List<TableSegment> listFoldableFiles(long fromRowId, long toRowId) {
+        List<TableSegment> files = new ArrayList<>();
+        collectSegments(root, fromRowId, toRowId, node -> node.foldableBytes > 0, files);
+        files.removeIf(file -> file.getFoldableBytes() == 0);
+        return files;
     }
 
     /** Returns, in order, the first {@code maxCount} files with live rows whose masks have at least {@code minLayerCount} layers. */
@@ -259,7 +275,7 @@ public final class SegmentTree {
     }
 
     public @Nullable TableSegment findSegment(long firstRowId) {
-        Node node = findNode(firstRowId);
+        Node node = findNode(root, firstRowId);
         return node == null ? null : node.segment;
     }
 
@@ -299,9 +315,28 @@ public final class SegmentTree {
     /** Returns, in order, the segments that {@code other} does not have, in time that depends on their number. */
     public List<TableSegment> subtractTree(SegmentTree other) {
         List<TableSegment> segments = new ArrayList<>();
-        collectSegments(root, 0, Long.MAX_VALUE, node -> other.findNode(node.firstRowId) != node, segments);
-        segments.removeIf(segment -> other.findSegment(segment.getFirstRowId()) == segment);
+        subtractSubtree(root, other.root, Long.MIN_VALUE, Long.MAX_VALUE, segments);
         return segments;
+    }
+
+    /** {@code node} has first row ids between {@code lowRowId} and {@code highRowId}, and {@code other} has all such of the other tree. */
+    private static void subtractSubtree(
+            @Nullable Node node, @Nullable Node other, long lowRowId, long highRowId, List<TableSegment> output) {
+        Node counterpart = other;
+        while (node != null
+                && counterpart != null
+                && (counterpart.firstRowId <= lowRowId || counterpart.firstRowId >= highRowId)) {
+            counterpart = counterpart.firstRowId <= lowRowId ? counterpart.right : counterpart.left;
+        }
+        if (node == null || node == counterpart) {
+            return;
+        }
+        subtractSubtree(node.left, counterpart, lowRowId, node.firstRowId, output);
+        Node match = findNode(counterpart, node.firstRowId);
+        if (match == null || match.segment != node.segment) {
+            output.add(node.segment);
+        }
+        subtractSubtree(node.right, counterpart, node.firstRowId, highRowId, output);
     }
 
     /** Returns the segments that only one of the two trees has. */
@@ -371,8 +406,8 @@ public final class SegmentTree {
         }
     }
 
-    private @Nullable Node findNode(long firstRowId) {
-        Node node = root;
+    private static @Nullable Node findNode(@Nullable Node subtree, long firstRowId) {
+        Node node = subtree;
         while (node != null && node.firstRowId != firstRowId) {
             node = firstRowId < node.firstRowId ? node.left : node.right;
         }
@@ -401,7 +436,7 @@ public final class SegmentTree {
             visitSegments(node.left, fromRowId, toRowId, entersSubtree, output);
         }
         if (node.firstRowId < toRowId) {
-            if (node.segment.getEndRowId() > fromRowId) {
+            if (node.firstRowId >= fromRowId || node.segment.getEndRowId() > fromRowId) {
                 output.accept(node.segment);
             }
             visitSegments(node.right, fromRowId, toRowId, entersSubtree, output);
@@ -519,6 +554,7 @@ public final class SegmentTree {
         final int sharedPagesHash;
         final long rowCount;
         final long liveRowCount;
+        final long fileBytes;
         final KeyRange keyRange;
         /** Null if the subtree is small or has rows in memory. */
         final @Nullable SubtreeStatistics statistics;
@@ -559,6 +595,9 @@ public final class SegmentTree {
                     + Objects.hashCode(segment.getMask().findSharedPages())
                     + getSharedPagesHash(right);
             rowCount = getRowCount(left) + segment.getRowCount() + getRowCount(right);
+            fileBytes = getFileBytes(left)
+                    + (segment.getRows() instanceof StoredFile file ? file.getSizeBytes() : 0)
+                    + getFileBytes(right);
             liveRowCount = getLiveRowCount(left) + segment.getLiveRowCount() + getLiveRowCount(right);
             statistics = knownStatistics == null && size >= SubtreeStatistics.MIN_FILE_COUNT && memoryBytes == 0
                     ? new SubtreeStatistics()

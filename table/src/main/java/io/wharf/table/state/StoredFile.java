@@ -57,6 +57,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     private final RowIds rowIds;
     private final List<ColumnDefinition> keyColumns;
     private final KeyRange keyRange;
+    private final long sizeBytes;
     private final boolean hasKeySlots;
     private final boolean hasStoredKeyIndex;
 
@@ -76,6 +77,7 @@ public final class StoredFile implements DataFile, SegmentRows {
         this.rowIds = rowIds;
         this.keyColumns = keyColumns;
         DataFileDescriptor head = descriptor.readHead();
+        sizeBytes = head.getObject().getSizeBytes();
         hasKeySlots = head.hasKeySlots()
                 && isCurrentKey(head.getKeySlots().getColumnIdsList(), keyColumns, this::findStoredType);
         hasStoredKeyIndex = head.hasKeyIndex()
@@ -259,6 +261,11 @@ public final class StoredFile implements DataFile, SegmentRows {
     }
 
     @Override
+    public String readObjectKey() {
+        return descriptor.readHead().getObject().getKey();
+    }
+
+    @Override
     public int getLayoutVersion() {
         return getHead().getLayoutVersion();
     }
@@ -283,7 +290,7 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     @Override
     public long getSizeBytes() {
-        return descriptor.readHead().getObject().getSizeBytes();
+        return sizeBytes;
     }
 
     @Override

@@ -28,12 +28,14 @@ public final class TableSegment {
     private final PagedMask mask;
     private final Segment segment;
     private final long firstRowId;
+    private final int rowCount;
 
     public TableSegment(SegmentRows rows, PagedMask mask) {
         this.rows = rows;
         this.mask = mask;
         this.segment = new Segment(rows.asSegmentData(), mask);
         this.firstRowId = rows.getRowIds().getFirstId();
+        this.rowCount = rows.getRowIds().size();
     }
 
     public SegmentRows getRows() {
@@ -61,7 +63,7 @@ public final class TableSegment {
     }
 
     public int getRowCount() {
-        return rows.getRowIds().size();
+        return rowCount;
     }
 
     /** Returns the size of the rows if they are in memory, or 0. */

@@ -10,6 +10,7 @@ import io.wharf.table.ColumnLists;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.StatisticsSource;
+import io.wharf.table.TableSize;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.LazyRows;
@@ -143,6 +144,22 @@ public final class TableState implements TableSnapshot {
                 .sorted()
                 .distinct()
                 .toArray();
+    }
+
+    @Override
+    public TableSize measureSize() {
+        List<TableSegment> chunks = segments.listMemorySegments(Long.MAX_VALUE);
+        return new TableSize(
+                segments.getLiveRowCount(),
+                segments.size() - chunks.size(),
+                segments.getFileBytes(),
+                chunks.stream().mapToLong(TableSegment::getRowCount).sum(),
+                segments.getMemoryBytes());
+    }
+
+    @Override
+    public int countSegmentsBefore(long rowId) {
+        return segments.countSegmentsBefore(rowId);
     }
 
     @Override

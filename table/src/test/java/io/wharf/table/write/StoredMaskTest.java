@@ -102,6 +102,30 @@ class StoredMaskTest {
     }
 
     @Test
+    void checkpointsRewriteOnlyTheRangesWithNewDeletes() {
+        database.commitWorkspace(deleteAddresses(drawAddresses(20_000)));
+        Checkpoint checkpoint = Checkpoint.write(database.head, null);
+        for (int deleteCount : new int[] {7000, 7000, 7000, 7000, 7000, 7000, 1, 1, 1}) {
+            List<ObjectReference> oldChunks = Checkpoint.listChunks(checkpoint.getRoot());
+            long[] addresses = drawAddresses(deleteCount);
+            database.commitWorkspace(deleteAddresses(addresses));
+            checkpoint = Checkpoint.write(database.head, checkpoint);
+
+            TableState restored = Checkpoint.readState(database.storage, TestDatabase.PREFIX, checkpoint.getRoot())
+                    .getTableState(TABLE_ID);
+            assertThat(restored.getTree().getLiveRowCount())
+                    .isEqualTo(getTable().getTree().getLiveRowCount());
+            assertThat(LongStream.of(addresses).noneMatch(restored::isLive)).isTrue();
+            if (deleteCount == 1) {
+                assertThat(checkpoint.getRoot().getRelations(0).getRecentDeleteChunksList())
+                        .hasSizeGreaterThan(2)
+                        .filteredOn(oldChunks::contains)
+                        .hasSizeGreaterThanOrEqualTo(2);
+            }
+        }
+    }
+
+    @Test
     void checkpointsFollowScatteredDeletes() {
         database.commitWorkspace(deleteAddresses(drawAddresses(20_000)));
         Checkpoint first = Checkpoint.write(database.head, null);

@@ -2,25 +2,18 @@ package io.wharf.executor.local.cache;
 
 import com.google.common.collect.Iterables;
 import io.wharf.common.DiskReserve;
-import io.wharf.common.WriteBack;
 import io.wharf.executor.local.column.BufferStore;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.DataFile;
-import io.wharf.table.cache.FileVersion;
 import io.wharf.table.encoding.CheckedBuffer;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +27,10 @@ final class ColumnStorage {
     /** Compaction soon replaces a file with fewer rows, so writing its structures to disk would be wasted. */
     static final int MAX_HEAP_ROW_COUNT = 400_000;
 
-    /** Each file is charged at least this share of the budget, since Linux allows a process 65,530 mappings by default. */
-    private static final int MAX_MAPPING_COUNT = 30_000;
-
-    /** Bounds the direct buffer that the JDK keeps for each writing thread. */
-    private static final int WRITE_STEP_BYTES = 1 << 18;
-
     private static final long MAX_RESERVED_DISK_BYTES = 3L << 30;
 
     private final Path directory;
-
+    private final ColumnSlabs slabs;
     private final long maxDiskBytes;
     private final AtomicLong heapBytes = new AtomicLong();
     private final AtomicLong diskBytes = new AtomicLong();
@@ -70,6 +57,7 @@ final class ColumnStorage {
         this.heapCapacityBytes = settings.heapBytes();
         this.maxDiskBytes = settings.diskBytes();
         this.diskCapacityBytes = maxDiskBytes;
+        this.slabs = new ColumnSlabs(directory, maxDiskBytes);
     }
 
     static boolean prefersHeap(DataFile file) {
@@ -127,7 +115,7 @@ final class ColumnStorage {
         private volatile long checkedSeconds;
 
         // Guarded by this.
-        private final Map<Path, FileVersion> versionsByPath = new HashMap<>();
+        private final List<ColumnSlabs.Extent> extents = new ArrayList<>(0);
         private @Nullable Arena arena;
         private long ownHeapBytes;
         private long ownDiskBytes;
@@ -148,33 +136,28 @@ final class ColumnStorage {
             }
             List<ByteBuffer> checksums =
                     buffers.stream().map(CheckedBuffer::computeChecksums).toList();
-            long chargedBytes = Math.max(
-                    sizeBytes
-                            + checksums.stream().mapToLong(ByteBuffer::capacity).sum(),
-                    maxDiskBytes / MAX_MAPPING_COUNT);
+            long chargedBytes = ColumnSlabs.alignSize(sizeBytes
+                    + checksums.stream().mapToLong(ByteBuffer::capacity).sum());
             updateDiskCapacity();
             boolean exceedsBudget = diskBytes.addAndGet(chargedBytes) > diskCapacityBytes;
             if (exceedsBudget) {
                 owner.evictOthers();
             }
-            Path path = directory.resolve(UUID.randomUUID().toString());
             try {
-                Files.createDirectories(directory);
                 if (exceedsBudget && getFreeDiskBytes() < 0) {
                     throw new IOException("no space for %d bytes".formatted(sizeBytes));
                 }
-                MemorySegment mapping = writeAndMap(path, Iterables.concat(buffers, checksums), chargedBytes);
-                WriteBack.scheduleFile(path);
-                return sliceMapping(mapping, buffers, sizeBytes, () -> {
-                    throw evictDamagedColumn(path);
+                ColumnSlabs.Extent extent = slabs.writeExtent(Iterables.concat(buffers, checksums), chargedBytes);
+                return sliceMapping(addExtent(extent), buffers, sizeBytes, () -> {
+                    throw evictDamagedColumn(extent.slab().path);
                 });
             } catch (IOException exception) {
                 diskBytes.addAndGet(-chargedBytes);
-                deleteFile(path);
                 if (!isClosed()) {
                     owner.recordWriteFailure();
                 }
-                throw new FallbackException("cannot write column file %s: %s".formatted(path, exception.getMessage()));
+                throw new FallbackException(
+                        "cannot write a column file in %s: %s".formatted(directory, exception.getMessage()));
             }
         }
 
@@ -193,8 +176,7 @@ final class ColumnStorage {
             }
             synchronized (this) {
                 boolean isIntact = closed
-                        || versionsByPath.entrySet().stream()
-                                .allMatch(file -> file.getValue().matchesFile(file.getKey()));
+                        || extents.stream().noneMatch(extent -> extent.slab().isDamaged());
                 checkedSeconds = isIntact ? clockSeconds : 0;
                 return !isIntact;
             }
@@ -226,42 +208,25 @@ final class ColumnStorage {
                 unmapCount.incrementAndGet();
                 arena.close();
             }
-            versionsByPath.keySet().forEach(ColumnStorage::deleteFile);
-        }
-
-        /** It writes through the channel, since a full disk would be a fatal signal in a write through the mapping. */
-        private MemorySegment writeAndMap(Path path, Iterable<ByteBuffer> buffers, long chargedBytes)
-                throws IOException {
-            try (FileChannel channel = FileChannel.open(
-                    path, StandardOpenOption.CREATE_NEW, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-                for (ByteBuffer buffer : buffers) {
-                    for (int offset = 0; offset < buffer.capacity(); ) {
-                        offset += channel.write(
-                                buffer.slice(offset, Math.min(WRITE_STEP_BYTES, buffer.capacity() - offset)));
-                    }
-                }
-                return mapFile(channel, path, chargedBytes);
-            }
+            extents.forEach(slabs::releaseExtent);
         }
 
         @SuppressWarnings("MustBeClosedChecker") // close() closes the arena.
-        private synchronized MemorySegment mapFile(FileChannel channel, Path path, long chargedBytes)
-                throws IOException {
+        private synchronized MemorySegment addExtent(ColumnSlabs.Extent extent) throws IOException {
             if (closed) {
+                slabs.releaseExtent(extent);
                 throw new IOException("its column was evicted");
             }
             arena = arena == null ? Arena.ofShared() : arena;
-            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            versionsByPath.put(path, FileVersion.readVersion(path));
-            ownDiskBytes += chargedBytes;
-            return mapping;
+            extents.add(extent);
+            ownDiskBytes += extent.sizeBytes();
+            return extent.openSegment(arena);
         }
     }
 
-    /** Touches the pages first, so that queries take no page faults while the file stays in memory. The checksums follow the {@code contentBytes} of {@code buffers}. */
+    /** The checksums follow the {@code contentBytes} of {@code buffers}. */
     private static List<CheckedBuffer> sliceMapping(
             MemorySegment mapping, List<ByteBuffer> buffers, long contentBytes, Supplier<CheckedBuffer> reloader) {
-        mapping.load();
         List<CheckedBuffer> slices = new ArrayList<>();
         long offset = 0;
         long checksumOffset = contentBytes;
@@ -275,13 +240,5 @@ final class ColumnStorage {
             checksumOffset += checksumBytes;
         }
         return slices;
-    }
-
-    private static void deleteFile(Path path) {
-        try {
-            Files.deleteIfExists(path);
-        } catch (IOException exception) {
-            LOGGER.warn("Cannot delete column file {}", path, exception);
-        }
     }
 }

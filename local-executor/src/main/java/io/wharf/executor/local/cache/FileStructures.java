@@ -12,6 +12,7 @@ import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.table.ColumnSource;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.TableSnapshot;
 import io.wharf.table.slot.SlotBatch;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -54,7 +55,11 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     /** When a snapshot last listed the file, or 0 if none has. */
     private volatile long lastListedSeconds;
 
+    /** Only the sweeper uses it. */
+    private long listedRowId;
+
     FileStructures(DataFile file, ColumnCache cache) {
+        this.listedRowId = file.getFirstRowId();
         this.file = file;
         this.cache = cache;
         this.inheritedLoads = file.isPartial() ? new InheritedLoadPolicy(file, cache) : null;
@@ -276,7 +281,20 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         return lastUseSeconds;
     }
 
-    void recordListing(long clockSeconds) {
+    /** Records a listing, and returns true, if {@code table} has the file where the last listing found it. */
+    boolean tryRecordListing(TableSnapshot table, long clockSeconds) {
+        int index = table.countSegmentsBefore(listedRowId);
+        if (index < table.getSegments().size()
+                && table.getSegments().get(index).data() instanceof DataFile listed
+                && (listed.equals(file) || listed.getObjectKey().equals(file.getObjectKey()))) {
+            recordListing(listed, clockSeconds);
+            return true;
+        }
+        return false;
+    }
+
+    void recordListing(DataFile listed, long clockSeconds) {
+        listedRowId = listed.getFirstRowId();
         lastListedSeconds = clockSeconds;
     }
 

@@ -40,9 +40,6 @@ public final class TableCache {
     private static final int MAX_TRACKED_REQUEST_COUNT = 1000;
     private static final int MAX_ALWAYS_EXAMINED_FILE_COUNT = 8;
 
-    /** Bounds the work that depends on a table's file count: the files of one warming, and those listed in a second. */
-    private static final int MAX_VISITED_FILE_COUNT = 10_000;
-
     private static final int LARGE_TABLE_WARMING_DIVISOR = 2;
 
     /** Some live rows of one segment. */
@@ -271,7 +268,7 @@ public final class TableCache {
         }
         Map<RowIdSpace, Long> firstRowIds = new EnumMap<>(RowIdSpace.class);
         for (DataFile file : NewestFiles.listFiles(table)) {
-            FileStructures structures = files.get(file.getObjectKey());
+            FileStructures structures = files.get(file.readObjectKey());
             if (structures != null
                     && ColumnCache.getClockSeconds() - structures.getLastUseSeconds() < TableUsage.IDLE_SECONDS) {
                 firstRowIds.merge(RowIdSpace.findSpace(file.getFirstRowId()), file.getFirstRowId(), Math::min);
@@ -322,14 +319,18 @@ public final class TableCache {
         TableSnapshot snapshot = recentSnapshot;
         recentSnapshot = null;
         long clockSeconds = ColumnCache.getClockSeconds();
-        if (snapshot == null
-                || clockSeconds - lastListedSeconds < snapshot.getSegments().size() / MAX_VISITED_FILE_COUNT) {
+        if (snapshot == null) {
             return;
         }
-        for (Segment segment : snapshot.getSegments()) {
-            FileStructures structures = segment.data() instanceof DataFile file ? files.get(file.getObjectKey()) : null;
+        boolean hasUnlocatedFiles = false;
+        for (FileStructures structures : files.values()) {
+            hasUnlocatedFiles |= !structures.tryRecordListing(snapshot, clockSeconds);
+        }
+        // A file that was announced, or was cached under other row ids, is among the newest.
+        for (DataFile file : hasUnlocatedFiles ? NewestFiles.listFiles(snapshot) : List.<DataFile>of()) {
+            FileStructures structures = files.get(file.readObjectKey());
             if (structures != null) {
-                structures.recordListing(clockSeconds);
+                structures.recordListing(file, clockSeconds);
             }
         }
         lastListedSeconds = clockSeconds;

@@ -18,6 +18,7 @@ import io.wharf.executor.local.column.Prefetcher;
 import io.wharf.executor.local.column.Zone;
 import io.wharf.executor.local.runtime.Evaluator;
 import io.wharf.executor.local.runtime.Execution;
+import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.optimizer.pruning.FilePruner;
 import io.wharf.table.DataFile;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,12 @@ record SegmentSelector(
     /** A query with a limit reads few values of its columns, so it prefers a stored index once they would take this part of the cache. */
     private static final int LIMIT_CACHE_DIVISOR = 4;
 
+    /** Fewer files are refused only after they are opened, which also records the scan for index advice. */
+    private static final int MIN_REFUSED_FILE_COUNT = 10_000;
+
+    /** Allows for the error of the estimated size of a row. */
+    private static final int REFUSED_CACHE_FACTOR = 4;
+
     private static final int MAX_GATHERED_VALUE_COUNT = 1_000_000;
 
     private record ProbeResult(IndexProbe probe, Positions positions) {}
@@ -89,7 +97,7 @@ record SegmentSelector(
             return selectByFileGroups(key, uses, columnProbes);
         }
         List<Segment> segments = storedIndexes.isEmpty()
-                ? table.selectSegments(bindFileTest())
+                ? selectCacheableSegments(uses)
                 : trySelectSegments(cache.countCacheableRows(uses) / (firstRows == null ? 1 : LIMIT_CACHE_DIVISOR));
         if (segments != null) {
             return scanReaders(openSegments(segments), uses, probes, columnProbes, storedIndexes, firstRows);
@@ -98,13 +106,7 @@ record SegmentSelector(
                 new StoredIndexSelector(this, storedIndexes, probes).trySelectRows(table.getRowCount(), firstRows);
         return scan != null
                 ? scan
-                : scanReaders(
-                        openSegments(table.selectSegments(bindFileTest())),
-                        uses,
-                        probes,
-                        columnProbes,
-                        List.of(),
-                        null);
+                : scanReaders(openSegments(selectCacheableSegments(uses)), uses, probes, columnProbes, List.of(), null);
     }
 
     /** Returns the equality by which groups of files can serve this scan, or null. A scan that may stop after a few files needs none. */
@@ -187,6 +189,29 @@ record SegmentSelector(
         return pruner.bindTest(
                 value -> Evaluator.evaluateScalar(value, execution),
                 execution.getContext().session().getTimeZone());
+    }
+
+    /**
+     * Returns the segments that statistics do not exclude. It throws {@link FallbackException}, without visiting all, if they are many and far
+     * exceed the cache, since each one would get structures before the scan is refused.
+     */
+    private List<Segment> selectCacheableSegments(List<ColumnUse> uses) {
+        if (table.getSegments().size() <= MIN_REFUSED_FILE_COUNT) {
+            return table.selectSegments(bindFileTest());
+        }
+        Predicate<StatisticsSource> mayMatch = bindFileTest();
+        long maxRowCount = REFUSED_CACHE_FACTOR * cache.countCacheableRows(uses);
+        LongSummaryStatistics selectedRowCounts = new LongSummaryStatistics();
+        return table.selectSegments(files -> {
+            boolean isSelected = mayMatch.test(files);
+            if (isSelected && files instanceof DataFile file) {
+                selectedRowCounts.accept(file.getRowCount());
+                if (selectedRowCounts.getCount() > MIN_REFUSED_FILE_COUNT && selectedRowCounts.getSum() > maxRowCount) {
+                    throw new FallbackException("the columns do not fit in the cache");
+                }
+            }
+            return isSelected;
+        });
     }
 
     /** Returns the segments that statistics do not exclude. Returns null, without visiting all, if they are too many or their files have over {@code maxFileRowCount} rows. */

@@ -90,7 +90,7 @@ public final class RunMergePolicy {
         return unfinishedMerges.stream()
                 .findFirst()
                 .or(() -> idleRuns.stream()
-                        .filter(run -> estimateExpiredShare(run) > MAX_EXPIRED_SHARE)
+                        .filter(run -> run.hasTimeFloor() && estimateExpiredShare(run) > MAX_EXPIRED_SHARE)
                         .findFirst()
                         .map(run -> Merge.create(List.of(run.getId()))));
     }

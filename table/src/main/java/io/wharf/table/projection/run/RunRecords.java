@@ -1,5 +1,7 @@
 package io.wharf.table.projection.run;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import io.wharf.table.merge.MergeShares;
 import io.wharf.table.proto.ObjectReference;
@@ -18,6 +20,12 @@ import java.util.stream.Stream;
 
 /** Deterministic functions of the descriptors of stored runs. None of them reads storage. */
 public final class RunRecords {
+    private static final int MIN_CACHED_PART_COUNT = 256;
+
+    /** By the identity of a long run. The merge policy counts each run several times for each commit. */
+    private static final LoadingCache<ProjectionRunRecord, Long> ENTRY_COUNTS =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(RunRecords::sumEntries);
+
     private RunRecords() {}
 
     public static List<ObjectReference> listObjects(ProjectionRunRecord run) {
@@ -101,6 +109,10 @@ public final class RunRecords {
 
     /** Returns the number of entries, with those below the time floor that are still stored. */
     public static long countEntries(ProjectionRunRecord run) {
+        return run.getPartsCount() < MIN_CACHED_PART_COUNT ? sumEntries(run) : ENTRY_COUNTS.get(run);
+    }
+
+    private static long sumEntries(ProjectionRunRecord run) {
         return run.getPartsList().stream().mapToLong(RunRecords::countEntries).sum();
     }
 

@@ -1,6 +1,7 @@
 package io.wharf.table.projection.state;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.table.index.IndexChunks;
@@ -21,7 +22,7 @@ import java.util.function.Function;
 /** Stores projections in a checkpoint. Long runs and pending lists are in chunks, which later checkpoints reuse while they are unchanged. */
 public final class ProjectionChunks {
     private static final int MAX_ROOT_PART_COUNT = 16;
-    private static final int PARTS_PER_CHUNK = 1024;
+    private static final int AVERAGE_PARTS_PER_CHUNK = 256;
     private static final int MAX_ROOT_PENDING_BYTES = 16 << 10;
     private static final int PENDING_BYTES_PER_CHUNK = 4 << 20;
 
@@ -70,12 +71,14 @@ public final class ProjectionChunks {
                 record.getContentBuilder().addRuns(run);
                 continue;
             }
-            for (List<ProjectionPart> parts : Lists.partition(run.getPartsList(), PARTS_PER_CHUNK)) {
-                addChunk(
-                        ProjectionContent.newBuilder()
-                                .addRuns(run.toBuilder().clearParts().addAllParts(parts)),
-                        store,
-                        record);
+            record.getContentBuilder().addRuns(run.toBuilder().clearParts());
+            List<ProjectionPart> parts = run.getPartsList();
+            for (int start = 0, end = 1; end <= parts.size(); end++) {
+                // The boundaries stay while a merge consumes the first parts, or a floor drops some.
+                if (end == parts.size() || parts.get(end).getChecksumSeed() % AVERAGE_PARTS_PER_CHUNK == 0) {
+                    addParts(run.getId(), parts.subList(start, end), store, record);
+                    start = end;
+                }
             }
         }
         ProjectionContent.Builder content = ProjectionContent.newBuilder();
@@ -97,6 +100,26 @@ public final class ProjectionChunks {
         return record.build();
     }
 
+    /** A run only gains parts at its end, and only its first part changes. So the two outer parts and the seeds of all identify the content. */
+    private static void addParts(
+            long runId, List<ProjectionPart> parts, IndexChunks.ChunkStore store, ProjectionRecord.Builder record) {
+        Hasher hasher = Hashing.sha256()
+                .newHasher()
+                .putLong(runId)
+                .putBytes(parts.getFirst().toByteArray())
+                .putBytes(parts.getLast().toByteArray());
+        parts.forEach(part -> hasher.putInt(part.getChecksumSeed()).putInt(part.getFirstOrdinal()));
+        ByteString hash = ByteString.copyFrom(hasher.hash().asBytes());
+        record.addChunkHashes(hash)
+                .addChunks(store.storeChunk(
+                        hash,
+                        () -> CheckpointChunk.newBuilder()
+                                .setProjectionContent(ProjectionContent.newBuilder()
+                                        .addRuns(ProjectionRunRecord.newBuilder()
+                                                .setId(runId)
+                                                .addAllParts(parts)))));
+    }
+
     private static void addChunk(
             ProjectionContent.Builder builder, IndexChunks.ChunkStore store, ProjectionRecord.Builder record) {
         ProjectionContent content = builder.build();
@@ -112,15 +135,15 @@ public final class ProjectionChunks {
         List<ProjectionContent> contents =
                 new ArrayList<>(Lists.transform(chunks, CheckpointChunk::getProjectionContent));
         contents.add(record.getContent());
-        Map<Long, ProjectionRunRecord> runsById = new LinkedHashMap<>();
+        Map<Long, ProjectionRunRecord.Builder> runsById = new LinkedHashMap<>();
+        record.getContent()
+                .getRunsList()
+                .forEach(run -> runsById.put(run.getId(), run.toBuilder().clearParts()));
         PendingList pending = PendingList.createEmpty(record.getFirstPendingNumber());
         for (ProjectionContent content : contents) {
             for (ProjectionRunRecord slice : content.getRunsList()) {
-                runsById.merge(
-                        slice.getId(),
-                        slice,
-                        (run, next) ->
-                                run.toBuilder().addAllParts(next.getPartsList()).build());
+                runsById.computeIfAbsent(slice.getId(), _ -> slice.toBuilder().clearParts())
+                        .addAllParts(slice.getPartsList());
             }
             for (PendingRows delta : content.getPendingRowsList()) {
                 pending = pending.appendDelta(delta);
@@ -128,7 +151,10 @@ public final class ProjectionChunks {
         }
         return new StoredProjection(
                 empty.layout(),
-                empty.runs().replaceRecords(List.copyOf(runsById.values())),
+                empty.runs()
+                        .replaceRecords(runsById.values().stream()
+                                .map(ProjectionRunRecord.Builder::build)
+                                .toList()),
                 pending,
                 !record.getIsIncomplete(),
                 record.hasBuild() ? record.getBuild() : null,

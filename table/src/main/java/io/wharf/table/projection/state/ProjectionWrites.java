@@ -155,7 +155,7 @@ public final class ProjectionWrites {
     }
 
     /** Returns the columns of {@code table} that any of {@code layouts} reads. */
-    static List<ColumnDefinition> listInputColumns(TableDefinition table, List<ProjectionLayout> layouts) {
+    public static List<ColumnDefinition> listInputColumns(TableDefinition table, List<ProjectionLayout> layouts) {
         BitSet columnIds = new BitSet();
         layouts.forEach(layout -> layout.getInputColumns().forEach(column -> columnIds.set(column.id())));
         return table.columns().stream()

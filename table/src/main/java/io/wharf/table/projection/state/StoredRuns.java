@@ -20,7 +20,7 @@ import java.util.List;
 final class StoredRuns {
     static final StoredRuns EMPTY = new StoredRuns(List.of());
 
-    private static final int OVERHEAD_BYTES_PER_PART = 300;
+    private static final int OVERHEAD_BYTES_PER_PART = 420;
 
     private final List<StoredRun> runs;
     private final List<ProjectionRunRecord> records;

@@ -163,7 +163,7 @@ public final class TableProjections {
         return projections;
     }
 
-    List<ProjectionLayout> listLayouts() {
+    public List<ProjectionLayout> listLayouts() {
         return projections.stream().map(StoredProjection::layout).toList();
     }
 
