@@ -133,6 +133,7 @@ class MetadataBenchmark {
         }
         SyntheticFiles.commitFiles(cluster, directory.resolve("loader"), 0, FILE_COUNT / 2);
         SyntheticFiles.commitFiles(cluster, directory.resolve("loader"), FILE_COUNT / 2 + 1, FILE_COUNT + 1);
+        // The nodes first build the bounds of the queried columns, and maintenance lists the new objects.
         measureRequests("just loaded");
         measureRequests("large");
         for (String nodeId : COMPUTE_NODES) {

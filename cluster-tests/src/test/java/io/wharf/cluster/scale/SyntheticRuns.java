@@ -46,8 +46,14 @@ final class SyntheticRuns {
 
     private static final long RUN_ID = 1;
 
+    /** The run that each write adds to a projection, and that the next step consumes. */
+    private static final long DELTA_RUN_ID = 2;
+
     /** A part of a B-tree has 16 MiB, at 13 bytes an entry, so each file adds about one. A merge of projections writes parts of 2 to 16 files. */
     private static final int FILES_PER_PROJECTION_PART = 8;
+
+    private static final int PROJECTION_PART_ENTRY_COUNT =
+            (int) SyntheticFiles.ROWS_PER_FILE * FILES_PER_PROJECTION_PART;
 
     private static final int SECTION_COUNT = 32;
     private static final int KEY_BOUNDS_BYTES = 40;
@@ -73,10 +79,14 @@ final class SyntheticRuns {
                                 - SegmentSetEncoding.countPositions(
                                         file.getDeletedPositions(), file.getMaskLayersList()))
                         .sum());
-        layouts.forEach(layout -> delta.addUploadsBuilder().setLayoutId(layout.getId()));
+        layouts.forEach(layout -> delta.addUploadsBuilder()
+                .setLayoutId(layout.getId())
+                .addRunsBuilder()
+                .setId(DELTA_RUN_ID)
+                .addParts(describeProjectionPart("", 0)));
     }
 
-    /** Appends the parts of the files from {@code firstIndex} to {@code endIndex - 1}, as merge steps that consume nothing. */
+    /** Appends the parts of the files from {@code firstIndex} to {@code endIndex - 1}, as merge steps. */
     static void commitParts(Database database, TableState table, String keyPrefix, long firstIndex, long endIndex) {
         TransactionChanges.Builder changes =
                 TransactionChanges.newBuilder().setFormatVersion(FormatVersions.LATEST_TRANSACTION_CHANGES);
@@ -96,7 +106,11 @@ final class SyntheticRuns {
                     .setTableId(tableId)
                     .setLayoutId(layout.getId())
                     .getMergeStepBuilder()
-                    .setOutputId(RUN_ID);
+                    .setOutputId(RUN_ID)
+                    .addInputs(ProjectionMergeStep.Input.newBuilder()
+                            .setId(DELTA_RUN_ID)
+                            .setEntryCount(PROJECTION_PART_ENTRY_COUNT)
+                            .setMovedEntryCount(PROJECTION_PART_ENTRY_COUNT));
             for (long index = firstIndex; index < endIndex; index += FILES_PER_PROJECTION_PART) {
                 step.addOutputParts(describeProjectionPart(keyPrefix, index));
             }
@@ -143,7 +157,7 @@ final class SyntheticRuns {
         Random random = ThreadLocalRandom.current();
         return ProjectionPart.newBuilder()
                 .setObject(SyntheticFiles.describeObject(keyPrefix + UUID.randomUUID() + ".projection"))
-                .setEntryCount((int) SyntheticFiles.ROWS_PER_FILE * FILES_PER_PROJECTION_PART)
+                .setEntryCount(PROJECTION_PART_ENTRY_COUNT)
                 .setFormatVersion(1)
                 .setChecksumSeed(random.nextInt())
                 .setRootOffset(random.nextInt(1 << 27))

@@ -13,6 +13,7 @@ public enum MemoryUse {
     OBJECT_METADATA(Kind.REVOCABLE, 3, "the block checksums and footers of files"),
     PROJECTION_NODES(Kind.REVOCABLE, 5, "the inner nodes of projections"),
     PROJECTION_WINDOWS(Kind.REVOCABLE, 4, "the totals of sliding windows of projections"),
+    FILE_DESCRIPTORS(Kind.REVOCABLE, 3, "the decoded descriptors of files"),
     INDEX_PARTS(Kind.REVOCABLE, 2, "the decoded descriptors of large indexes"),
     INDEX_FILTERS(Kind.REVOCABLE, 25, "the Bloom filters of indexes"),
     UNIQUE_KEYS(Kind.REVOCABLE, 10, "the unique keys of unflushed rows"),

@@ -3,6 +3,7 @@ package io.wharf.table.cache;
 import io.wharf.table.DataFile;
 import io.wharf.table.TableStorage;
 import io.wharf.table.state.StoredFile;
+import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,9 @@ import java.util.List;
 /** Limits what a node prefetches of one write, so that a bulk write neither flushes its cache nor fills its network. */
 public final class PrefetchSelection {
     private static final int CACHE_DIVISOR = 16;
+
+    /** A file that overlaps more segments, as one with random keys does, is assumed to overlap a cached one. */
+    private static final int MAX_EXAMINED_SEGMENT_COUNT = 1024;
 
     private PrefetchSelection() {}
 
@@ -33,8 +37,10 @@ public final class PrefetchSelection {
     }
 
     private static boolean overlapsLocalRows(TableState table, StoredFile file) {
-        return table.getTree().listSegments(0, Long.MAX_VALUE, file.getKeyRange()).stream()
-                .anyMatch(segment -> !(segment.getRows() instanceof StoredFile other)
-                        || other.getKeyIndexes().isCached());
+        List<TableSegment> overlapping = table.getTree().listSegments(file.getKeyRange(), MAX_EXAMINED_SEGMENT_COUNT);
+        return overlapping.size() == MAX_EXAMINED_SEGMENT_COUNT
+                || overlapping.stream()
+                        .anyMatch(segment -> !(segment.getRows() instanceof StoredFile other)
+                                || other.getKeyIndexes().isCached());
     }
 }

@@ -25,6 +25,7 @@ import io.wharf.table.proto.TableCounters;
 import io.wharf.table.state.ChangePositions;
 import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.PackedFiles;
 import io.wharf.table.state.PersistentCatalog;
 import io.wharf.table.state.SegmentEncoding;
 import io.wharf.table.state.SegmentRealignment;

@@ -10,6 +10,7 @@ import io.wharf.table.index.IndexChunks;
 import io.wharf.table.proto.CheckpointChunk;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.MemoryChunk;
+import io.wharf.table.state.PackedFiles;
 import io.wharf.table.state.SegmentEncoding;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;

@@ -11,7 +11,6 @@ import io.wharf.table.encoding.ByteWriter;
 import io.wharf.table.proto.DataFileDescriptor;
 import io.wharf.table.proto.FileShapeRecord;
 import io.wharf.table.proto.FileStatistics;
-import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * array has the size of the head, the head and the columns. Thread-safe. See docs/formats.md.
  */
 public final class PackedDescriptor {
-    /** This object, the header of its array, and a cleared soft reference. */
-    private static final int OVERHEAD_BYTES = 112;
+    /** This object and the header of its array. */
+    private static final int OVERHEAD_BYTES = 60;
+
+    private static final int DECODED_HEAD_BYTES = 600;
+    private static final int DECODED_COLUMN_BYTES = 100;
 
     /** What readers have needed. A race only decodes a field twice. */
     private static final class DecodedFields {
         final @Nullable ColumnStatistics[] statistics;
         volatile @Nullable DataFileDescriptor head;
+        volatile @Nullable DataFileDescriptor whole;
 
         DecodedFields(int columnCount) {
             statistics = new ColumnStatistics[columnCount];
@@ -37,8 +40,8 @@ public final class PackedDescriptor {
     private final FileShape shape;
     private final byte[] content;
 
-    /** Larger than the content, and not counted, so the collector may drop them. */
-    private volatile @Nullable SoftReference<DecodedFields> decoded;
+    /** {@link DecodedDescriptors} accounts for them. */
+    private volatile @Nullable DecodedFields decoded;
 
     private PackedDescriptor(FileShape shape, byte[] content) {
         this.shape = shape;
@@ -91,6 +94,25 @@ public final class PackedDescriptor {
         return (long) OVERHEAD_BYTES + content.length;
     }
 
+    long estimateDecodedBytes() {
+        return DECODED_HEAD_BYTES + (long) DECODED_COLUMN_BYTES * shape.columns.size() + 3L * content.length;
+    }
+
+    void dropDecodedFields() {
+        decoded = null;
+    }
+
+    /** Caches the result of {@link #unpackDescriptor}, which each round of a bulk commit needs again. */
+    DataFileDescriptor getDescriptor() {
+        DecodedFields fields = getDecodedFields();
+        DataFileDescriptor whole = fields.whole;
+        if (whole == null) {
+            whole = unpackDescriptor();
+            fields.whole = whole;
+        }
+        return whole;
+    }
+
     /** Returns the whole descriptor, in time that grows with its columns. */
     DataFileDescriptor unpackDescriptor() {
         FileStatistics.Builder statistics = FileStatistics.newBuilder();
@@ -122,7 +144,7 @@ public final class PackedDescriptor {
 
     /** Like {@link #getHead}, but adds nothing to the heap. */
     DataFileDescriptor readHead() {
-        DecodedFields fields = findDecodedFields();
+        DecodedFields fields = decoded;
         DataFileDescriptor cached = fields == null ? null : fields.head;
         if (cached != null) {
             return cached;
@@ -194,16 +216,12 @@ public final class PackedDescriptor {
         return input;
     }
 
-    private @Nullable DecodedFields findDecodedFields() {
-        SoftReference<DecodedFields> reference = decoded;
-        return reference == null ? null : reference.get();
-    }
-
     private DecodedFields getDecodedFields() {
-        DecodedFields fields = findDecodedFields();
+        DecodedFields fields = decoded;
         if (fields == null) {
             fields = new DecodedFields(shape.columns.size());
-            decoded = new SoftReference<>(fields);
+            decoded = fields;
+            DecodedDescriptors.INSTANCE.addDescriptor(this);
         }
         return fields;
     }

@@ -312,6 +312,15 @@ public final class SegmentTree {
         return segments;
     }
 
+    /** Returns, in order, the first {@code maxCount} segments whose keys overlap {@code range}. */
+    public List<TableSegment> listSegments(KeyRange range, int maxCount) {
+        return listMatches(
+                0,
+                node -> node.keyRange.overlaps(range),
+                segment -> segment.getRows().getKeyRange().overlaps(range),
+                maxCount);
+    }
+
     /** Returns, in order, the segments that {@code other} does not have, in time that depends on their number. */
     public List<TableSegment> subtractTree(SegmentTree other) {
         List<TableSegment> segments = new ArrayList<>();

@@ -46,8 +46,8 @@ import org.jspecify.annotations.Nullable;
 public final class StoredFile implements DataFile, SegmentRows {
     public static final int MIN_LARGE_VALUE_BYTES = 128;
 
-    /** This object and its key range. */
-    private static final int OVERHEAD_BYTES = 120;
+    /** This object, its key range, and the {@link FileKeyIndexes} that a search adds. */
+    private static final int OVERHEAD_BYTES = 210;
 
     /** The decoded descriptor of one base, which a reader adds. */
     private static final int BYTES_PER_BASE = 700;
@@ -58,6 +58,7 @@ public final class StoredFile implements DataFile, SegmentRows {
     private final List<ColumnDefinition> keyColumns;
     private final KeyRange keyRange;
     private final long sizeBytes;
+    private final int baseCount;
     private final boolean hasKeySlots;
     private final boolean hasStoredKeyIndex;
 
@@ -78,6 +79,7 @@ public final class StoredFile implements DataFile, SegmentRows {
         this.keyColumns = keyColumns;
         DataFileDescriptor head = descriptor.readHead();
         sizeBytes = head.getObject().getSizeBytes();
+        baseCount = head.getBases().getFilesCount();
         hasKeySlots = head.hasKeySlots()
                 && isCurrentKey(head.getKeySlots().getColumnIdsList(), keyColumns, this::findStoredType);
         hasStoredKeyIndex = head.hasKeyIndex()
@@ -174,9 +176,9 @@ public final class StoredFile implements DataFile, SegmentRows {
         return file;
     }
 
-    /** Unpacks the whole descriptor at each call. Only an encoder needs that; readers use {@link #getHead}. */
+    /** Unpacks the statistics of all columns. Only an encoder needs that; readers use {@link #getHead}. */
     public DataFileDescriptor getDescriptor() {
-        return descriptor.unpackDescriptor();
+        return descriptor.getDescriptor();
     }
 
     /** Returns the descriptor without its statistics. */
@@ -199,9 +201,7 @@ public final class StoredFile implements DataFile, SegmentRows {
 
     /** Returns the heap of this file without its row ids. */
     long getHeapBytes() {
-        return OVERHEAD_BYTES
-                + descriptor.getHeapBytes()
-                + (isPartial() ? (long) BYTES_PER_BASE * getHead().getBases().getFilesCount() : 0);
+        return OVERHEAD_BYTES + descriptor.getHeapBytes() + (long) BYTES_PER_BASE * baseCount;
     }
 
     public TableStorage getStorage() {

@@ -3,6 +3,7 @@ package io.wharf.table.state;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.wharf.common.FormatFeature;
 import io.wharf.data.TableDefinition;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.MemoryRows;
@@ -15,6 +16,7 @@ import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.StoredIndex;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableSubset;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -108,15 +110,21 @@ public final class TableSubsets {
         if (primaryIndex != null) {
             subset.setPrimaryIndex(primaryIndex.encodeIndex());
         }
+        List<TableSegment> packedFiles = new ArrayList<>();
         for (Segment segment : segments) {
-            RowIdSet addresses = RowIdSet.createRange(
-                    segment.data().getFirstRowId(), segment.data().getRowCount());
-            TableSegment original = unwrapSegment(segment);
-            subset.addSegments(SegmentEncoding.encodeSegment(
-                    table,
-                    primaryIndex == null && original.getRows() instanceof StoredFile file
-                            ? original.withRows(file.withRowIds(addresses))
-                            : original));
+            TableSegment sent = unwrapSegment(segment);
+            if (primaryIndex == null && sent.getRows() instanceof StoredFile file) {
+                sent = sent.withRows(file.withRowIds(RowIdSet.createRange(file.getFirstRowId(), file.getRowCount())));
+            }
+            if (sent.getRows() instanceof StoredFile file
+                    && file.getStorage().getClusterFormat().allowsFeature(FormatFeature.PACKED_DESCRIPTORS)) {
+                packedFiles.add(sent);
+            } else {
+                subset.addSegments(SegmentEncoding.encodeSegment(table, sent));
+            }
+        }
+        if (!packedFiles.isEmpty()) {
+            subset.setPackedFiles(PackedFiles.encodeChunk(packedFiles));
         }
         return subset.build().toByteString();
     }
@@ -137,6 +145,10 @@ public final class TableSubsets {
         SegmentTree tree = SegmentTree.EMPTY;
         for (SegmentRecord segment : subset.getSegmentsList()) {
             tree = tree.putSegment(SegmentEncoding.decodeSegment(storage, table, segment));
+        }
+        for (TableSegment file :
+                PackedFiles.decodeChunk(storage, table, subset.getPackedFiles()).toList()) {
+            tree = tree.putSegment(file);
         }
         // A key lookup visits the uncommitted rows only if their counter has advanced.
         TableSegment last = tree.findFloor(Long.MAX_VALUE);

@@ -36,7 +36,7 @@ class PartListTest {
             maxBlockCount = Math.max(maxBlockCount, parts.getBlocks().size());
             List<IndexPart> visited = new ArrayList<>();
             parts.visitDescriptors(Set.of(), visited::add);
-            long lastRowId = nextNumber - random.nextInt(expected.size() + 3);
+            int lastRowId = nextNumber - random.nextInt(expected.size() + 3);
 
             assertThat(Lists.transform(parts, RunPart::getDescriptor))
                     .isEqualTo(expected)

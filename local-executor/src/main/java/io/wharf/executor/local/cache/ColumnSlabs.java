@@ -1,6 +1,5 @@
 package io.wharf.executor.local.cache;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -205,7 +204,10 @@ final class ColumnSlabs {
         }
 
         private Extent takeExtent(long sizeBytes) {
-            long offset = Iterables.find(freeRanges.asRanges(), range -> measureRange(range) >= sizeBytes)
+            long offset = freeRanges.asRanges().stream()
+                    .filter(range -> measureRange(range) >= sizeBytes)
+                    .findFirst()
+                    .orElseThrow()
                     .lowerEndpoint();
             freeRanges.remove(Range.closedOpen(offset, offset + sizeBytes));
             updateMaxFreeBytes();

@@ -100,7 +100,7 @@ public final class ProjectionChunks {
         return record.build();
     }
 
-    /** A run only gains parts at its end, and only its first part changes. So the two outer parts and the seeds of all identify the content. */
+    /** The random seeds identify the objects of the parts and their spans, so an unchanged chunk is not encoded. */
     private static void addParts(
             long runId, List<ProjectionPart> parts, IndexChunks.ChunkStore store, ProjectionRecord.Builder record) {
         Hasher hasher = Hashing.sha256()
@@ -108,7 +108,10 @@ public final class ProjectionChunks {
                 .putLong(runId)
                 .putBytes(parts.getFirst().toByteArray())
                 .putBytes(parts.getLast().toByteArray());
-        parts.forEach(part -> hasher.putInt(part.getChecksumSeed()).putInt(part.getFirstOrdinal()));
+        for (ProjectionPart part : parts) {
+            hasher.putInt(part.getChecksumSeed()).putInt(part.getFirstOrdinal());
+            part.getSpansList().forEach(span -> hasher.putInt(span.getChecksumSeed()));
+        }
         ByteString hash = ByteString.copyFrom(hasher.hash().asBytes());
         record.addChunkHashes(hash)
                 .addChunks(store.storeChunk(

@@ -1,4 +1,4 @@
-package io.wharf.table.checkpoint;
+package io.wharf.table.state;
 
 import com.google.protobuf.ByteString;
 import io.wharf.table.TableStorage;
@@ -9,24 +9,17 @@ import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.PackedFile;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.StoredSetRecord;
-import io.wharf.table.state.FileShape;
-import io.wharf.table.state.PackedDescriptor;
-import io.wharf.table.state.SegmentEncoding;
-import io.wharf.table.state.SegmentSetEncoding;
-import io.wharf.table.state.StoredFile;
-import io.wharf.table.state.TableSegment;
-import io.wharf.table.state.TableState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Stores files in a checkpoint chunk as the heap has them, so that reading it parses no statistics, and no object key twice. */
-final class PackedFiles {
+/** Encodes files as the heap has them, for checkpoints and for other nodes, so that their reader parses no statistics, and no object key twice. */
+public final class PackedFiles {
     private PackedFiles() {}
 
-    static CheckpointChunk encodeChunk(List<TableSegment> files) {
+    public static CheckpointChunk encodeChunk(List<TableSegment> files) {
         CheckpointChunk.Builder chunk =
                 CheckpointChunk.newBuilder().setFormatVersion(FormatVersions.LATEST_CHECKPOINT_CHUNK);
         Map<ByteString, Integer> shapeIndexes = new LinkedHashMap<>();
@@ -50,7 +43,7 @@ final class PackedFiles {
     }
 
     /** {@code chunk} is a result of {@link #encodeChunk}. */
-    static Stream<TableSegment> decodeChunk(TableStorage storage, TableState table, CheckpointChunk chunk) {
+    public static Stream<TableSegment> decodeChunk(TableStorage storage, TableState table, CheckpointChunk chunk) {
         List<FileShape> shapes =
                 chunk.getFileShapesList().stream().map(FileShape::internShape).toList();
         return chunk.getSegmentsList().stream().map(packed -> {
