@@ -158,7 +158,7 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 
 - [The main job on a billion rows, before projections](full-size-before-projections.md)
 - [The reference load, and checking its answers on billions of rows](reference-load.md)
-- [Index merges and compactions on all cores](parallel-maintenance.md)
+- [Merges, builds and compactions on all cores and nodes](parallel-maintenance.md)
 - [Reading small pages of many objects](page-reads.md)
 - [The runs of projections](projection-runs.md)
 - [Keeping projections equal to their tables](projection-deltas.md)

@@ -175,8 +175,7 @@ The second step meets the heap target and changes only `StoredFile` and `TableSe
 
 ## What remains
 
-- A B-tree merge tests liveness in key order. Once a table's decoded sets exceed 12% of the heap, most entries cost a page, which batching only makes cheaper. Merges should keep the entries of
-  files whose deleted count has not changed since the run was written. Decoded id pages take 20 bytes for 64 ids, and could take 10.
+- Decoded id pages take 20 bytes for 64 ids, and could take 10.
 - A bulk write to tens of thousands of files, beside deletes in the same files, cannot finish within a reservation. The owner should hold those deletes itself while it loads their pages, and the file list should be an object.
 - The mask of a file that the same transaction has written stays in the heap, and is inline in the commit.
 - A write inside `WITH` and `SELECT FOR UPDATE` still collect their deleted ids in one set, and get 53000 above 2^31 rows.

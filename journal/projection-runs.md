@@ -118,7 +118,6 @@ An empty cache takes about 4 round trips for each of these. With 180 million row
 ## What remains
 
 - Stored bytes are 21 to 25 a row, not 20. Microsecond times, ids and random charges are near their entropy.
-- A merge rewrites every part. A (time) projection could keep parts that overlap nothing, but with 1% late rows every part overlaps. Writers would have to put late rows into a run of their own.
 - Cells of hundreds of groups dominate company-wide queries. A filter on a group column is applied after the totals are read, and a page has all measures.
 - A chart of local days, for a customer without hourly cells, reads a leaf for each bound.
 - If a `DELETE` removes the extreme values throughout a window, extremes merge all of its entries until the runs are merged.

@@ -24,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class LiveRowFilter implements AutoCloseable {
     private static final MemoryAccount MEMORY = MemoryPool.HEAP.openAccount(MemoryUse.LIVE_ROW_BITMAPS);
 
-    /** A thread remembers the file of each 2^16 consecutive ids, in a direct-mapped table. */
-    private static final int SLOT_SHIFT = 16;
+    /** A thread remembers the file of each block of ids in a direct-mapped table. A block has 2^10 ids, and up to 2^16 in a large table. */
+    private static final int MIN_BLOCK_BITS = 10;
 
+    private static final int MAX_BLOCK_BITS = 16;
+    private static final int SLOTS_PER_BLOCK = 16;
     private static final int MAX_SLOT_COUNT = 1 << 18;
 
     /** A file with more ids for each row is tested without a bitmap. */
@@ -47,12 +49,15 @@ public final class LiveRowFilter implements AutoCloseable {
     EntryCursor filterEntries(DatabaseState state, long tableId, EntryCursor entries) {
         forgetOtherDefinitions(state.getPersistentCatalog().getDefinitionVersion(tableId));
         SegmentTree tree = state.getTableState(tableId).getTree();
+        long slottedIdCount = SLOTS_PER_BLOCK * tree.getRowCount();
+        int blockBits = Math.clamp(
+                Long.SIZE - Long.numberOfLeadingZeros(slottedIdCount / MAX_SLOT_COUNT), MIN_BLOCK_BITS, MAX_BLOCK_BITS);
         @Nullable
-        SegmentTest[] slots = new SegmentTest
-                [Integer.highestOneBit(Math.clamp(tree.getRowCount() >>> (SLOT_SHIFT - 2), 16, MAX_SLOT_COUNT))];
+        SegmentTest[] slots =
+                new SegmentTest[Integer.highestOneBit(Math.clamp(slottedIdCount >>> blockBits, 1, MAX_SLOT_COUNT))];
         return entries.filterEntries(entry -> {
             long rowId = entry.getRowId();
-            int slot = Long.hashCode(rowId >>> SLOT_SHIFT) & (slots.length - 1);
+            int slot = Long.hashCode(rowId >>> blockBits) & (slots.length - 1);
             SegmentTest test = slots[slot];
             if (test == null || rowId < test.firstId || rowId >= test.endId) {
                 TableSegment segment = tree.findFloor(rowId);
