@@ -139,5 +139,5 @@ That cluster was short of cores and took only about 38,000 rows/s, so the row co
 - The cost of a row still grows with the logarithm of the table, by about 30% from a day to a year, and so does the number of runs.
 - A B-tree with ascending keys is still rewritten by each merge. Its parts could move too, but checkpoint chunks assume that a part keeps its predecessors.
 - For the same reason, dead entries that cluster by key inside a large run stay until it is a quarter dead or is merged. Searches pass them.
-- The first step of a merge, and all merges below 64 million entries, run on one node. The takeover of a late share has no test.
+- The first step of a merge, and all merges below 64 million entries, run on one node.
 - The session of a `CREATE INDEX` repeats some of the nodes' merge steps.

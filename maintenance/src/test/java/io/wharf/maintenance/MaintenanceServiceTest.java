@@ -49,6 +49,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class MaintenanceServiceTest {
@@ -68,6 +70,7 @@ class MaintenanceServiceTest {
     private final List<Long> refusalTimesNanos = new CopyOnWriteArrayList<>();
     private final AtomicInteger remainingRefusalCount = new AtomicInteger();
     private final AtomicReference<CountDownLatch> mergeBlocker = new AtomicReference<>();
+    private int fileRowCount = 1_000_000;
     private final ObjectStore store = new InMemoryObjectStore() {
         @Override
         public void putFile(String key, Path sourceFile) {
@@ -75,9 +78,10 @@ class MaintenanceServiceTest {
                 refusalTimesNanos.add(System.nanoTime());
                 throw new StoreFullException(key);
             }
-            CountDownLatch blocker = Thread.currentThread().getName().startsWith("index-") && key.endsWith("index")
-                    ? mergeBlocker.getAndSet(null)
-                    : null;
+            CountDownLatch blocker =
+                    Thread.currentThread().getName().matches("(index|merge)-.*") && key.endsWith("index")
+                            ? mergeBlocker.getAndSet(null)
+                            : null;
             if (blocker != null) {
                 Uninterruptibles.awaitUninterruptibly(blocker);
             }
@@ -141,9 +145,11 @@ class MaintenanceServiceTest {
                 .until(() -> measureIndex(database).entryCount() == 3L * runRowCount + 120_000 - deletedCount);
     }
 
-    /** The assigned node's upload hangs, so only a node that helps it can merge the runs. */
-    @Test
-    void givesTheMergesOfABusyNodeToAnotherOfItsGroup() throws IOException {
+    /** The assigned node's upload hangs, so only a node that helps it can merge the runs. With small files the merge is divided, and the helper takes over a share. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000_000, 750})
+    void givesTheMergesOfABusyNodeToAnotherOfItsGroup(int newFileRowCount) throws IOException {
+        fileRowCount = newFileRowCount;
         CommitService second = startNode(new NodeAddress("maintenance-1", "maintenance", "127.0.0.1", 0, 0));
         Database database = startNodesAndCreateTable(INDEXED_TABLE);
         await().until(() -> second.getTopology().getUpNodes().size() == 3);
@@ -249,8 +255,10 @@ class MaintenanceServiceTest {
         Path nodeDirectory = Files.createDirectory(directory.resolve(address.nodeId()));
         DuckDbInstance duckDb = addResource(DuckDbInstance.open(
                 new DuckDbSettings(1, 1L << 29, nodeDirectory.resolve("spill"), List.of(nodeDirectory), false)));
-        TableStorage storage = addResource(
-                new TableStorage(store, duckDb, TableStorage.Options.createDefault(nodeDirectory, 1L << 30)));
+        TableStorage storage = addResource(new TableStorage(
+                store,
+                duckDb,
+                new TableStorage.Options(nodeDirectory, 1L << 30, 4, 1L << 28, 8192, 8192, fileRowCount)));
         RpcTransport transport = addResource(new RpcTransport(address.nodeId(), 1, "secret"));
         CommitService service =
                 addResource(CommitService.start(address, CommitEnvironment.createDefault(store, storage, transport)));
