@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.plan.KeyPath;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
 import io.wharf.table.projection.ProjectionLayout;
 import io.wharf.table.projection.state.ProjectionAccess;
@@ -153,6 +154,59 @@ class RangeDeleteTest extends EngineTestBase {
         assertThat(local.query("SELECT id FROM events WHERE at < '2027-03-20' AND id > 0"))
                 .isEmpty();
         assertEqualToScans(2);
+    }
+
+    @Test
+    void deletesARangeInsideWith() {
+        List<String> expected =
+                local.query("SELECT count(*), count(*) FILTER (WHERE at >= '2027-03-20' OR at IS NULL) FROM events");
+        deleteQueryCount.set(0);
+
+        String count =
+                local.queryValue("WITH d AS (DELETE FROM events WHERE at < '2027-03-20') SELECT count(*) FROM events");
+
+        assertThat(expected).containsExactly(count + "|" + local.queryValue("SELECT count(*) FROM events"));
+        assertThat(deleteQueryCount).hasValue(0);
+        assertEqualToScans(2);
+    }
+
+    @Test
+    void catchesUpInsideWith() {
+        local.execute("CREATE TABLE archive (id bigint, amount int)");
+        for (String main : List.of("SELECT count(*), sum(amount) FROM d", "INSERT INTO archive TABLE d")) {
+            local.execute("CREATE TABLE copy CLONE events; CREATE TABLE expected CLONE events");
+            AtomicInteger remainingCount = new AtomicInteger(main.startsWith("SELECT") ? 3 : 1);
+            Thread writer = Thread.currentThread();
+            cluster.beforeRemoteOwnerRequest = () -> {
+                int round = Thread.currentThread().equals(writer) ? remainingCount.getAndDecrement() : 0;
+                for (String table : round > 0 ? List.of("copy", "expected") : List.<String>of()) {
+                    local.execute(
+                            "UPDATE %s SET amount = amount + 7, at = at + id %% 2 * interval '25 days' WHERE id IN (%d0, %<d1)"
+                                    .formatted(table, round));
+                    local.execute("DELETE FROM %s WHERE id = %d2".formatted(table, round));
+                }
+            };
+            String sql = "WITH d AS (DELETE FROM %s WHERE at < '2027-03-04' RETURNING id, amount) " + main;
+            AtomicInteger lookupCount = new AtomicInteger();
+            cluster.beforePrepare = plan -> lookupCount.addAndGet(
+                    Plans.containsNode(
+                                    plan,
+                                    node -> node instanceof Plan.InputRelation input
+                                            && !input.name().startsWith("WITH"))
+                            ? 1
+                            : 0);
+
+            TestSession.Result result = remote.execute(sql.formatted("copy"));
+
+            cluster.beforeRemoteOwnerRequest = () -> {};
+            assertThat(lookupCount).as("the queries of changed keys").hasPositiveValue();
+            assertThat(result).isEqualTo(local.execute(sql.formatted("expected")));
+            assertThat(local.query("TABLE copy ORDER BY id")).isEqualTo(local.query("TABLE expected ORDER BY id"));
+            assertThat(local.query("SELECT id FROM archive GROUP BY id, amount HAVING count(*) <> 2"))
+                    .isEmpty();
+            assertEqualToScans(6);
+            local.execute("DROP TABLE copy, expected");
+        }
     }
 
     @Test

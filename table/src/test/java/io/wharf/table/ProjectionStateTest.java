@@ -376,6 +376,27 @@ public class ProjectionStateTest {
     }
 
     @Test
+    void uploadsTheMasksOfTheTransactionsOwnFiles() {
+        completeBuild();
+        Workspace inserted = insertRows(database.beginTransaction(), createRows(LongStream.range(5000, 5600)));
+
+        TransactionChanges changes = database.commitWorkspace(
+                deleteKeys(inserted, LongStream.range(2500, 2800).map(key -> 2 * key)));
+
+        assertThat(changes.getWrites(0).getFilesList())
+                .isNotEmpty()
+                .allMatch(file -> file.getDeletedPositions().isEmpty() && file.getMaskLayersCount() == 1);
+        assertThat(Changes.listUploads(changes))
+                .contains(changes.getWrites(0)
+                        .getFiles(0)
+                        .getMaskLayers(0)
+                        .getPositions()
+                        .getObject());
+        assertThat(database.scanTable(database.head)).hasSize(KEY_COUNT + 300);
+        assertEqualToScan(database.head);
+    }
+
+    @Test
     void countsPendingRowsAsTailUntilTheirRefresh() {
         completeBuild();
         assertThat(database.head.getTailBytes()).isZero();

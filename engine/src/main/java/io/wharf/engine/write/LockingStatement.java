@@ -113,7 +113,13 @@ public final class LockingStatement implements LoggedStatement, RowStream {
     }
 
     private Workspace runQuery(Workspace before) {
-        LockedRows rows = readResult(before);
+        try (LockedRows rows = new LockedRows(getQuery().tables(), spillDirectory)) {
+            readResult(before, rows);
+            return lockRows(before, rows);
+        }
+    }
+
+    private Workspace lockRows(Workspace before, LockedRows rows) {
         reservation.resetUsage();
         try {
             Workspace after = rows.rewriteRows(before, reservation, scope.getCancellation());
@@ -130,7 +136,7 @@ public final class LockingStatement implements LoggedStatement, RowStream {
     }
 
     /** Runs the query. Its rows replace an unsent result; if they differ from a sent one, it throws 40001. */
-    private LockedRows readResult(Workspace workspace) {
+    private void readResult(Workspace workspace, LockedRows lockedRows) {
         Command.LockingQuery query = getQuery();
         List<Integer> resultIndexes =
                 IntStream.range(0, query.columns().size()).boxed().toList();
@@ -140,7 +146,6 @@ public final class LockingStatement implements LoggedStatement, RowStream {
                     spillDirectory, query.plan().getOutputTypes().subList(0, resultIndexes.size()));
         }
         ResultDigest digest = new ResultDigest(isSorted(query.plan()));
-        LockedRows lockedRows = new LockedRows(query.tables());
         try (RowStream rows = CancellationPoints.runCancellable(
                 scope.getCancellation()::throwIfCancelled,
                 () -> plan.getQueries()
@@ -160,7 +165,6 @@ public final class LockingStatement implements LoggedStatement, RowStream {
             throw createConflict();
         }
         resultHash = digest.getHash();
-        return lockedRows;
     }
 
     private static boolean isSorted(Plan node) {

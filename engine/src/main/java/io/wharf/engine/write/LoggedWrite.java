@@ -177,16 +177,21 @@ public final class LoggedWrite implements LoggedStatement {
                                 .hasReplacedEarlierFiles(before))) {
             return reinsertRows(write, before, copiedRows);
         }
-        // A small statement is quicker to run again, but must keep its generated values.
-        if (rebound
-                || write == null
-                || run == null
-                || statement.isBatch()
-                || (statement.isSmall() && !Plans.isVolatile(write.changes()))) {
+        if (rebound) {
             return rerunStatement(before, () -> null, "uses an altered relation");
         }
         if (UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged)) {
             return rerunStatement(before, () -> null, "reads a system view or the catalog");
+        }
+        if (run == null) {
+            return rerunStatement(before, () -> null, "no longer has the snapshot of its last run");
+        }
+        if (command instanceof Command.CompoundWrite) {
+            return catchUpCompound(before);
+        }
+        // A small statement is quicker to run again, but must keep its generated values.
+        if (write == null || statement.isBatch() || (statement.isSmall() && !Plans.isVolatile(write.changes()))) {
+            return rerunStatement(before, () -> null, write == null ? "changes the schema" : "lists its rows");
         }
         if (!write.arbiterNames().isEmpty()) {
             return rerunStatement(before, () -> null, "has ON CONFLICT on a unique index other than the primary key");
@@ -349,21 +354,30 @@ public final class LoggedWrite implements LoggedStatement {
             throw createConflict(
                     "Concurrent commits changed keys that a COPY inserts. Copy into a staging table, and MERGE from it.");
         }
+        checkRerunCount(reason);
+        long startNanos = System.nanoTime();
+        Workspace after = statement.runPlan(before, knownChanges.get());
+        return recordRerun(before, after, System.nanoTime() - startNanos);
+    }
+
+    private Workspace catchUpCompound(Workspace before) {
+        checkRerunCount("has a write in WITH, and most parts of such a statement run again whole");
+        WriteStatement.CompoundResult result = statement.catchUpCompound(before);
+        return recordRerun(before, result.workspace(), result.wholeRunNanos());
+    }
+
+    private void checkRerunCount(String reason) {
         if (slowRerunCount == MAX_SLOW_RERUN_COUNT) {
             throw createConflict(
                     ("The statement with the result \"%s\" lost a conflict in each of %d runs. It cannot compute only the changed keys, because it %s."
                                     + " Write its source to a staging table first and join that on the primary key, or change fewer rows at a time.")
                             .formatted(statement.getOutcome().commandTag(), slowRerunCount + 1, reason));
         }
-        long startNanos = System.nanoTime();
-        RowBatch changes = knownChanges.get();
-        Workspace after = statement.runPlan(before, changes);
+    }
 
-        if (!statement.isSmall() && System.nanoTime() - startNanos > MAX_FAST_RUN_DURATION.toNanos()) {
-            slowRerunCount++;
-        } else {
-            slowRerunCount = 0;
-        }
+    private Workspace recordRerun(Workspace before, Workspace after, long durationNanos) {
+        slowRerunCount =
+                !statement.isSmall() && durationNanos > MAX_FAST_RUN_DURATION.toNanos() ? slowRerunCount + 1 : 0;
         recordRun(before, after);
         return after;
     }

@@ -31,7 +31,6 @@ import io.wharf.sql.command.Write;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.PlanInliner;
 import io.wharf.sql.plan.Plans;
-import io.wharf.table.ColumnRange;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.Segment;
 import io.wharf.table.reference.KeptOrphans;
@@ -78,6 +77,7 @@ public final class WriteStatement {
     private long coveredRowCount;
 
     private @Nullable SnapshotChange snapshotChange;
+    private @Nullable TracedStep tracedStep;
     private @Nullable WharfException lastError;
     private @Nullable StatementBatch batch;
     private @Nullable BucketLoad bucketLoad;
@@ -195,6 +195,7 @@ public final class WriteStatement {
             batch.releaseTargets();
         }
         snapshotChange = null;
+        tracedStep = null;
     }
 
     /** Returns the most rows that the statement changes, or empty if it is no point write. */
@@ -325,11 +326,8 @@ public final class WriteStatement {
             }
         }
         if (plan.getCommand() instanceof Command.CompoundWrite compound) {
-            CompoundRun run = new CompoundRun(scope, reservation, workspace, assignedKeys);
-            setOutcome(run.runSteps(compound, plan.getQueries(), new ReferenceChecker(executor, scope)));
-            stepRowsAreLive = run.getLivenessTest();
-            checkReferences(workspace, run.getWorkspace());
-            return recordKeptOrphans(workspace, run.getWorkspace());
+            tracedStep = null;
+            return runCompound(compound, workspace).workspace();
         }
         Write write = CommandQueries.findWrite(plan.getCommand());
         ChangedKeys changedKeys = write == null ? null : ChangedKeys.createIfNeeded(write, workspace.getSnapshot());
@@ -344,6 +342,27 @@ public final class WriteStatement {
         }
         Workspace changed = runCommand(workspace, changes, changedKeys);
         return batch != null ? changed : enforceReferences(write, changedKeys, workspace, changed);
+    }
+
+    /** {@code wholeRunNanos} is the time of the steps that computed all their rows again. */
+    record CompoundResult(Workspace workspace, long wholeRunNanos) {}
+
+    /** Like {@link #runPlan}, but computes only the affected keys of the first step if it can. The snapshot of the last run is pinned. */
+    CompoundResult catchUpCompound(Workspace workspace) {
+        assignedKeys = new AssignedKeys();
+        scope.discardCurrentValues();
+        return runCompound((Command.CompoundWrite) plan.getCommand(), workspace);
+    }
+
+    private CompoundResult runCompound(Command.CompoundWrite compound, Workspace workspace) {
+        TracedStep earlierStep = tracedStep;
+        tracedStep = null;
+        CompoundRun run = new CompoundRun(scope, reservation, workspace, assignedKeys);
+        setOutcome(run.runSteps(compound, plan.getQueries(), executor, earlierStep));
+        stepRowsAreLive = run.getLivenessTest();
+        checkReferences(workspace, run.getWorkspace());
+        tracedStep = run.findTracedStep();
+        return new CompoundResult(recordKeptOrphans(workspace, run.getWorkspace()), run.getWholeRunNanos());
     }
 
     /** Runs the actions and checks of one step, a statement or a round of a batch, which has turned {@code before} into {@code written}. */
@@ -546,10 +565,8 @@ public final class WriteStatement {
                         Objects.requireNonNullElse(evaluated, write),
                         scope.createContext(changed.getSnapshot(), Map.of()))
                 : null;
-        ColumnRange range = coverage == null ? null : coverage.findDeletedRange();
-        RangeDeletes rangeDeletes =
-                range == null ? null : new RangeDeletes(changed, write.table().id(), range);
-        if (rangeDeletes != null && rangeDeletes.isFasterThanQuery()) {
+        RangeDeletes rangeDeletes = coverage == null ? null : coverage.findRangeDeletes(changed);
+        if (rangeDeletes != null) {
             return runParts(command, write, () -> {
                 RangeDeletes.Result result = rangeDeletes.deleteRows();
                 return new WriteSplitter.Result(result.workspace(), result.rowCount());

@@ -12,6 +12,8 @@ import io.wharf.table.ColumnRange;
 import io.wharf.table.ColumnStatistics;
 import io.wharf.table.DataFile;
 import io.wharf.table.Segment;
+import io.wharf.table.write.RangeDeletes;
+import io.wharf.table.write.Workspace;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,9 +74,12 @@ public final class FileCoverage {
         return new FileCoverage(scan, new Expression.And(conditions), context);
     }
 
-    /** Returns the range that has exactly the deleted rows, or null. */
-    public @Nullable ColumnRange findDeletedRange() {
-        return new ConditionRanges(scan, context).findRange(condition);
+    /** Returns the way to delete all the rows from {@code workspace} without a query, or null if there is none, or if it is slower. */
+    public @Nullable RangeDeletes findRangeDeletes(Workspace workspace) {
+        ColumnRange range = new ConditionRanges(scan, context).findRange(condition);
+        RangeDeletes deletes =
+                range == null ? null : new RangeDeletes(workspace, scan.table().id(), range);
+        return deletes != null && deletes.isFasterThanQuery() ? deletes : null;
     }
 
     /** Returns, in order, files all of whose live rows are deleted. */

@@ -187,14 +187,14 @@ public final class SegmentTree {
         }
         PageLoads loads = new PageLoads();
         for (int index = 0; index < count; index++) {
-            TableSegment segment = findFloor(rowIds[index]);
+            TableSegment segment = findFloorWithLiveRows(rowIds[index]);
             if (segment != null && segment.getRows().getRowIds() instanceof StoredIds ids) {
                 ids.requestId(rowIds[index], loads);
             }
         }
         loads.loadPages();
         for (int index = 0; index < count; index++) {
-            TableSegment segment = findFloor(rowIds[index]);
+            TableSegment segment = findFloorWithLiveRows(rowIds[index]);
             int position = segment == null || segment.getMask().getLayerCount() == 0
                     ? -1
                     : segment.getRows().getRowIds().findRank(rowIds[index]);
@@ -254,11 +254,17 @@ public final class SegmentTree {
 
     /** Returns the address of the live row with {@code rowId}, or {@link TableSnapshot#ABSENT}. */
     public long findLiveAddress(long rowId) {
-        TableSegment segment = findFloor(rowId);
+        TableSegment segment = findFloorWithLiveRows(rowId);
         int position = segment == null ? -1 : segment.getRows().getRowIds().findRank(rowId);
         return segment == null || position < 0 || segment.getMask().isDeleted(position)
                 ? TableSnapshot.ABSENT
                 : segment.getFirstRowId() + position;
+    }
+
+    /** The index entries of a file that a range delete has emptied then cost no page of its stored sets. */
+    private @Nullable TableSegment findFloorWithLiveRows(long rowId) {
+        TableSegment segment = findFloor(rowId);
+        return segment == null || segment.getLiveRowCount() == 0 ? null : segment;
     }
 
     /** Returns the first segment whose end row id is above {@code rowId}. */

@@ -1,5 +1,6 @@
 package io.wharf.table.write;
 
+import io.wharf.table.RowIdSpace;
 import io.wharf.table.deletes.MaskLayer;
 import io.wharf.table.deletes.SparseBitmap;
 import io.wharf.table.deletes.StoredPositions;
@@ -10,6 +11,8 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Moves a transaction's deletes from the heap to uncommitted mask layers. */
 final class LayerUploads {
@@ -20,9 +23,30 @@ final class LayerUploads {
 
     /** Returns {@code view} with the recent positions of its committed files that {@code earlier}, with the same rows, lacks in new layers. */
     static TableState uploadLayers(UploadScope scope, TableState view, TableState earlier) {
+        return uploadLayers(
+                scope, view, visitor -> MaskDeletes.visitChangedSegments(view.getTree(), earlier.getTree(), visitor));
+    }
+
+    /** Returns {@code view} with the recent positions of its uncommitted files in new layers, if they exceed what a commit may have inline. */
+    static TableState uploadStagedMasks(UploadScope scope, TableState view) {
+        List<TableSegment> segments = view.listSegments(RowIdSpace.STAGED);
+        long wordCount = segments.stream()
+                .filter(segment -> segment.getRows() instanceof StoredFile)
+                .mapToLong(file ->
+                        Math.min(file.getMask().getRecent().size(), Math.ceilDiv(file.getRowCount(), Long.SIZE)))
+                .sum();
+        return wordCount <= scope.getInlineDeleteSlotLimit()
+                ? view
+                : uploadLayers(
+                        scope, view, visitor -> segments.forEach(segment -> visitor.accept(segment, PagedMask.EMPTY)));
+    }
+
+    /** {@code source} passes segments of {@code view} to its argument, in order and with the masks whose recent positions stay in the heap. */
+    private static TableState uploadLayers(
+            UploadScope scope, TableState view, Consumer<BiConsumer<TableSegment, PagedMask>> source) {
         StoredSetWriter writer = scope.openSetWriter();
         List<TableSegment> files = new ArrayList<>();
-        MaskDeletes.visitChangedSegments(view.getTree(), earlier.getTree(), (segment, earlierMask) -> {
+        source.accept((segment, earlierMask) -> {
             PagedMask mask = segment.getMask();
             SparseBitmap added = segment.getRows() instanceof StoredFile
                     ? mask.getRecent().subtract(earlierMask.getRecent())

@@ -172,7 +172,7 @@ final class MaskEdits {
         editorBytes = 0;
         if (scope != null
                 && table.getTree().getFoldableBytes() - original.getTree().getFoldableBytes() > maxHeapBytes) {
-            table = LayerUploads.uploadLayers(scope, table, original);
+            table = LayerUploads.uploadStagedMasks(scope, LayerUploads.uploadLayers(scope, table, original));
         }
     }
 }

@@ -670,16 +670,21 @@ public final class Workspace {
     }
 
     /** Returns this workspace with a view that has the rows of {@code table}, which may delete further committed rows. It uploads large deletes. */
-    Workspace withDeletes(TableState table) {
-        long tableId = table.getDefinition().id();
+    Workspace withDeletes(TableState masked) {
+        long tableId = masked.getDefinition().id();
         TableState previous = view.getTableState(tableId);
         StagedDeletes deletes = getStagedTable(tableId).deletes();
-        if (table == previous) {
+        if (masked == previous) {
             return this;
         }
-        if (deletes instanceof IdDeletes ids && !MaskDeletes.isAllowed(scope.storage(), table)) {
-            return withTable(table, ids.addIds(MaskEdits.findDeletedIds(table, previous), scope));
+        if (deletes instanceof IdDeletes ids && !MaskDeletes.isAllowed(scope.storage(), masked)) {
+            return withTable(masked, ids.addIds(MaskEdits.findDeletedIds(masked, previous), scope));
         }
+        boolean masksStagedFile = previous.getCounters().nextStagedId() > RowIdSpace.STAGED.firstId
+                && masked.getTree().subtractTree(previous.getTree()).stream()
+                        .anyMatch(segment -> segment.getFirstRowId() >= RowIdSpace.STAGED.firstId
+                                && segment.getRows() instanceof StoredFile);
+        TableState table = masksStagedFile ? LayerUploads.uploadStagedMasks(scope, masked) : masked;
         MaskDeletes added = MaskDeletes.countDeletes(table, previous);
         if (added.isEmpty()) {
             return withTable(table, deletes);
