@@ -96,6 +96,8 @@ class DistributedWriteTest extends EngineTestBase {
             value = {
                 "sorting 2 inputs|" + MERGE,
                 "sorting 2 inputs|INSERT INTO target SELECT * FROM source ON CONFLICT DO NOTHING",
+                "of the source|" + MERGE,
+                "of the source|INSERT INTO target SELECT id / 4 * 4, 1 FROM source ON CONFLICT DO NOTHING",
                 "of the source, after sorting 1 input|MERGE INTO target t USING (SELECT n AS id, 1 AS v, 'new' AS code FROM generate_series(2, 50000, 50) n) s ON t.id = s.id"
                         + UPSERT_CLAUSES,
                 "range, after sorting 1 input|MERGE INTO target t USING (SELECT n AS id, 1 AS v, 'new' AS code FROM generate_series(2, 50000, 12) n) s ON t.id = s.id"
@@ -112,6 +114,8 @@ class DistributedWriteTest extends EngineTestBase {
             }
             local.execute("DROP TABLE copied");
         }
+        // A target of this size is sorted only if the write cannot be a key join.
+        remote.execute("SET enable_local_executor = " + (description.contains("of the source") ? "on" : "off"));
         compareWithOneNode(description, sql);
     }
 

@@ -107,14 +107,14 @@ public final class DistributedWriter implements WriteSplitter {
             return Optional.empty();
         }
         TableStorage storage = localWorker.getStorage();
-        SparseTarget target = keyJoin != null && storage.getClusterFormat().allowsFeature(FormatFeature.SPARSE_PARTS)
-                ? new SparseTarget(keyJoin.lookup().target(), storage)
+        KeyedTarget target = keyJoin != null && storage.getClusterFormat().allowsFeature(FormatFeature.SPARSE_PARTS)
+                ? new KeyedTarget(keyJoin, storage)
                 : null;
-        Optional<Division> sparse = Optional.ofNullable(target)
+        Optional<Division> bySource = Optional.ofNullable(target)
                 .flatMap(_ -> RangeJoin.findRangeJoin(plan, planner, target))
-                .filter(RangeJoin::isSparse)
+                .filter(RangeJoin::searchesTarget)
                 .map(DistributedWriter::divideJoin);
-        return sparse.or(() -> divideLeaf(write, plan, planner, DOMINANT_LEAF_RATIO))
+        return bySource.or(() -> divideLeaf(write, plan, planner, DOMINANT_LEAF_RATIO))
                 .or(() -> RangeJoin.findRangeJoin(plan, planner, null).map(DistributedWriter::divideJoin))
                 .or(() -> divideLeaf(write, plan, planner, 2))
                 .map(division -> new SplitWrite() {
@@ -152,7 +152,7 @@ public final class DistributedWriter implements WriteSplitter {
     }
 
     private static Division divideJoin(RangeJoin join) {
-        return new Division(join.getDescription(), join.isSparse(), join::createParts);
+        return new Division(join.getDescription(), join.searchesTarget(), join::createParts);
     }
 
     /** A statement that skips repeated rows or keys needs all changes of one row or key in one part. */

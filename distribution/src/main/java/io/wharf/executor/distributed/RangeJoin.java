@@ -69,7 +69,7 @@ final class RangeJoin {
     private final Plan.Join join;
 
     /** Whether the parts divide the source, and look up its keys in the target. */
-    private final boolean isSparse;
+    private final boolean searchesTarget;
 
     private final int rangeCount;
     private final Side left;
@@ -81,37 +81,36 @@ final class RangeJoin {
             JoinInput leftInput,
             JoinInput rightInput,
             PartPlanner planner,
-            @Nullable SparseTarget target) {
+            @Nullable KeyedTarget target) {
         this.plan = plan;
         this.join = join;
         long leftRowCount = planner.countRows(leftInput.plan());
         long rightRowCount = planner.countRows(rightInput.plan());
-        boolean targetIsLeft = target != null && join.left().equals(target.scan());
-        long sourceRowCount = targetIsLeft ? rightRowCount : leftRowCount;
-        this.isSparse = target != null
-                && (targetIsLeft || join.right().equals(target.scan()))
-                && target.isWorthSearching(targetIsLeft ? leftInput : rightInput, sourceRowCount, planner);
-        this.rangeCount = isSparse
-                ? planner.countSparseParts(sourceRowCount)
-                : planner.countParts(leftRowCount + rightRowCount, 0);
+        boolean targetIsLeft = target != null && join.left().equals(target.getScan());
+        int searchPartCount = target != null && (targetIsLeft || join.right().equals(target.getScan()))
+                ? target.countParts(
+                        targetIsLeft ? leftInput : rightInput, targetIsLeft ? rightRowCount : leftRowCount, planner)
+                : 0;
+        this.searchesTarget = searchPartCount > 0;
+        this.rangeCount = searchesTarget ? searchPartCount : planner.countParts(leftRowCount + rightRowCount, 0);
         this.left = new Side(
                 leftInput,
                 leftRowCount,
-                isSparse && targetIsLeft
+                searchesTarget && targetIsLeft
                         ? Access.SEARCHED
                         : chooseAccess(leftInput, leftRowCount <= rightRowCount / SMALL_INPUT_DIVISOR, planner),
                 join.kind() == Plan.JoinKind.LEFT || join.kind() == Plan.JoinKind.FULL);
         this.right = new Side(
                 rightInput,
                 rightRowCount,
-                isSparse && !targetIsLeft
+                searchesTarget && !targetIsLeft
                         ? Access.SEARCHED
                         : chooseAccess(rightInput, rightRowCount <= leftRowCount / SMALL_INPUT_DIVISOR, planner),
                 join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL);
     }
 
     /** Returns the division of {@code plan} that sorts the fewest rows, or empty if it has no join that can be divided. {@code target} is present for a key join. */
-    static Optional<RangeJoin> findRangeJoin(Plan plan, PartPlanner planner, @Nullable SparseTarget target) {
+    static Optional<RangeJoin> findRangeJoin(Plan plan, PartPlanner planner, @Nullable KeyedTarget target) {
         List<Plan> path = PlanFragments.listRowwiseNodes(plan);
         Plan below = path.isEmpty() ? plan : Plans.getInputs(path.getLast()).getFirst();
         if (!(below instanceof Plan.Join join) || join.lateral() || !hasSmallSubqueries(plan, join, planner)) {
@@ -146,8 +145,8 @@ final class RangeJoin {
                 .min(Comparator.comparingLong(RangeJoin::countSortedRows));
     }
 
-    boolean isSparse() {
-        return isSparse;
+    boolean searchesTarget() {
+        return searchesTarget;
     }
 
     String getDescription() {
@@ -155,7 +154,7 @@ final class RangeJoin {
                 .filter(side -> side.access == Access.SORTED)
                 .count();
         return "by key range"
-                + (isSparse ? " of the source" : "")
+                + (searchesTarget ? " of the source" : "")
                 + (sortedCount == 0 ? "" : sortedCount == 1 ? ", after sorting 1 input" : ", after sorting 2 inputs");
     }
 
@@ -178,7 +177,7 @@ final class RangeJoin {
             }
         }
         List<Expression.Constant> boundaries = JoinInput.chooseBoundaries(
-                divided, isSparse ? rangeCount : planner.countParts(dividedRowCount, repeatedRowCount), planner);
+                divided, searchesTarget ? rangeCount : planner.countParts(dividedRowCount, repeatedRowCount), planner);
         JoinInput leftInput = (leftIsSmaller ? smaller : larger).input;
         JoinInput rightInput = (leftIsSmaller ? larger : smaller).input;
         List<Part> parts = new ArrayList<>();
@@ -210,11 +209,11 @@ final class RangeJoin {
         if (!PlanFragments.isRepeatableTree(input.plan())) {
             return Access.SORTED;
         }
-        // The source of a sparse write alone supplies the boundaries, which are the starts of its files.
-        if (input.isClustered(rangeCount, planner) && (!isSparse || input.countFiles(planner) >= rangeCount)) {
+        // If the target is searched, the source alone supplies the boundaries, which are the starts of its files.
+        if (input.isClustered(rangeCount, planner) && (!searchesTarget || input.countFiles(planner) >= rangeCount)) {
             return Access.CLUSTERED;
         }
-        return isSmall && !isSparse ? Access.REPEATED : Access.SORTED;
+        return isSmall && !searchesTarget ? Access.REPEATED : Access.SORTED;
     }
 
     /** The conditions of a cross join may be above the input, so storing it could store the whole product. */

@@ -12,6 +12,7 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.TargetValues;
 import io.wharf.executor.merge.MergeOperator;
 import io.wharf.executor.vector.Vectors;
+import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.DataFileCache;
 import io.wharf.table.DatabaseSnapshot;
@@ -149,9 +150,9 @@ final class KeyJoin implements TaskStream.TaskSource {
     }
 
     /** Estimates the size of a row in a window. */
-    static long estimateRowBytes(MergeOperator merge) {
+    static long estimateRowBytes(Plan source) {
         return OVERHEAD_BYTES_PER_ROW
-                + (long) TYPICAL_VALUE_BYTES * merge.getSource().outputs().size();
+                + (long) TYPICAL_VALUE_BYTES * source.outputs().size();
     }
 
     private BatchList readWindow() {

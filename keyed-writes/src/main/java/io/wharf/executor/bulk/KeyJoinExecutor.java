@@ -124,6 +124,14 @@ public final class KeyJoinExecutor implements AutoCloseable {
                 : null;
     }
 
+    /** Returns about how many source rows a join with the default settings takes at once. */
+    public static long estimateWindowRowCount(KeyedWrite write, long targetRowCount) {
+        return Math.clamp(
+                Settings.createDefault().maxWindowBytes / KeyJoin.estimateRowBytes(write.source()),
+                1,
+                KeyJoin.computeMaxWindowRowCount(targetRowCount));
+    }
+
     private static @Nullable KeyedWrite findKeyedWrite(Plan changes) {
         KeyedWrite write = KeyedWrite.analyzePlan(changes, false);
         if (write == null || !write.lookup().hasVariableKey() || !hasUnboundedRows(write.source())) {
@@ -224,7 +232,7 @@ public final class KeyJoinExecutor implements AutoCloseable {
             return 1;
         }
         long windowBytes = Math.min(sourceRowCount, KeyJoin.computeMaxWindowRowCount(targetRowCount))
-                * KeyJoin.estimateRowBytes(merge);
+                * KeyJoin.estimateRowBytes(merge.getSource());
         return Math.clamp(
                 Math.ceilDiv(windowBytes * SMALL_JOIN_DIVISOR, settings.maxWindowBytes), 1, SMALL_JOIN_DIVISOR);
     }
