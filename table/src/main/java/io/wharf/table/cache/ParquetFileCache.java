@@ -1,5 +1,6 @@
 package io.wharf.table.cache;
 
+import io.wharf.data.SqlType;
 import io.wharf.common.admission.ReadAdmission;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.RowBatch;
@@ -259,12 +260,12 @@ public final class ParquetFileCache implements DataFileCache {
         List<ColumnDefinition> storedColumns = new ArrayList<>(columns.size());
         IntSet ids = new IntOpenHashSet(columns.size());
         for (ColumnDefinition column : columns) {
-            ColumnStatistics statistics = file.findStatistics(column.id());
-            if (statistics != null && ids.add(column.id())) {
+            SqlType storedType = ((StoredFile) file).findStoredType(column.id());
+            if (storedType != null && ids.add(column.id())) {
                 storedColumns.add(
-                        statistics.storedType().equals(column.type())
+                        storedType.equals(column.type())
                                 ? column
-                                : new ColumnDefinition(column.id(), column.name(), statistics.storedType(), false));
+                                : new ColumnDefinition(column.id(), column.name(), storedType, false));
             }
         }
         return storedColumns;

@@ -21,6 +21,8 @@ public final class PageBatch {
     private final PageReader pages;
     private final ReentrantLock lock = new ReentrantLock();
     private Window lastWindow = new Window();
+    /** Null once a read has started. */
+    private @Nullable Window firstWindow = lastWindow;
 
     public PageBatch(PageReader pages) {
         this.pages = pages;
@@ -47,6 +49,18 @@ public final class PageBatch {
         }
     }
 
+    /** Starts to read the first pages now, so that other work can overlap with that. */
+    public void startReads() {
+        lock.lock();
+        try {
+            if (firstWindow != null) {
+                var _ = startRead(firstWindow);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
     private ByteBuffer takeContent(Window window, int index) {
         lock.lock();
         try {
@@ -65,6 +79,7 @@ public final class PageBatch {
     }
 
     private Supplier<List<ByteBuffer>> startRead(Window window) {
+        firstWindow = null;
         if (window.read == null) {
             window.read = pages.startReads(window.addresses);
         }

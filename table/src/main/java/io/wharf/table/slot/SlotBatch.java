@@ -30,6 +30,11 @@ public final class SlotBatch {
         return batch.addPage(SlotArrays.getAddress(object, slots, Objects.checkIndex(slotIndex, slots.getSlotCount())));
     }
 
+    /** See {@link PageBatch#startReads}. */
+    public void startReads() {
+        batch.startReads();
+    }
+
     private static List<ByteBuffer> assembleContents(
             PageReader pages, List<PageAddress> addresses, List<ByteBuffer> slotPages) {
         List<PageAddress> overflows = new ArrayList<>();

@@ -147,7 +147,8 @@ public final class StoredFile implements DataFile, SegmentRows {
                         FileStatistics.Column::getColumnId, column -> DefinitionEncoding.decodeType(column.getType())));
     }
 
-    private @Nullable SqlType findStoredType(int columnId) {
+    /** Returns null if the file does not store the column. */
+    public @Nullable SqlType findStoredType(int columnId) {
         int columnIndex = descriptor.getShape().findColumnIndex(columnId);
         return columnIndex < 0 ? null : descriptor.getShape().types.get(columnIndex);
     }

@@ -170,9 +170,9 @@ public final class TableSegment {
 
     /** Like {@link #deleteIds}, given that no layer has one of {@code ids}. It reads no layer. */
     TableSegment deleteValidatedIds(RowIdSet ids) {
-        return mask.getLayerCount() == 0
-                ? deleteIds(ids)
-                : withMask(mask.withRecent(mask.getRecent().union(findPositions(rows.getRowIds(), ids))));
+        PagedMask.Editor editor = PagedMask.EMPTY.withRecent(mask.getRecent()).createEditor();
+        markIds(rows.getRowIds(), ids, editor);
+        return withMask(mask.withRecent(editor.build().getRecent()));
     }
 
     /** Returns the ranks in {@code rowIds} of those of {@code ids} that it has. */

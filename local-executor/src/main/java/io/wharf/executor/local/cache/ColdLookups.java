@@ -42,7 +42,7 @@ final class ColdLookups {
     /** A lookup of more pages decodes its files in parallel. */
     private static final int MAX_SERIAL_PAGE_COUNT = 2048;
 
-    private static final int TYPICAL_SLOT_BYTES = 4 << 10;
+    static final int TYPICAL_SLOT_BYTES = 4 << 10;
     private static final int FILES_PER_DECODER = 12;
 
     private static final int MAX_QUEUED_LOAD_COUNT = 64;
@@ -62,6 +62,10 @@ final class ColdLookups {
     ColdLookups(ColumnCache cache, TableCache table) {
         this.table = table;
         this.cache = cache;
+    }
+
+    DataFileCache getFiles() {
+        return cache.getFiles();
     }
 
     /** See {@link TableCache#admitLookup}. */

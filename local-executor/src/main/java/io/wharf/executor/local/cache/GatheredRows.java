@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import java.util.Arrays;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
@@ -7,22 +8,29 @@ import io.wharf.table.DeletionMask;
 import io.wharf.table.MemoryRows;
 import java.util.List;
 
-/** Some live rows of a cold file, as a segment of their own. Row {@code i} is at {@code positions[i]} in the file. */
+/** Some live rows of cold files, as a segment of their own. */
 final class GatheredRows implements MemoryRows, DeletionMask {
     private final long firstRowId;
-    private final int[] positions;
+    private final long[] addresses;
     private final List<ColumnDefinition> columns;
     private final RowBatch rows;
 
+    /** Row {@code i} is at {@code positions[i]} in the file with {@code firstRowId}. */
     GatheredRows(long firstRowId, int[] positions, List<ColumnDefinition> columns, RowBatch rows) {
+        this(firstRowId, new long[positions.length], columns, rows);
+        Arrays.setAll(addresses, index -> firstRowId + positions[index]);
+    }
+
+    /** No address is below {@code firstRowId}. */
+    GatheredRows(long firstRowId, long[] addresses, List<ColumnDefinition> columns, RowBatch rows) {
         this.firstRowId = firstRowId;
-        this.positions = positions;
+        this.addresses = addresses;
         this.columns = columns;
         this.rows = rows;
     }
 
-    int getFilePosition(int position) {
-        return positions[position];
+    long getAddress(int position) {
+        return addresses[position];
     }
 
     @Override
@@ -32,7 +40,7 @@ final class GatheredRows implements MemoryRows, DeletionMask {
 
     @Override
     public int getRowCount() {
-        return positions.length;
+        return addresses.length;
     }
 
     @Override

@@ -110,7 +110,7 @@ public final class SegmentReader {
 
     public long getRowAddress(int row) {
         int position = order == null ? row : order.bucket.getEntry(row);
-        return data.getFirstRowId() + (data instanceof GatheredRows rows ? rows.getFilePosition(position) : position);
+        return data instanceof GatheredRows rows ? rows.getAddress(position) : data.getFirstRowId() + position;
     }
 
     public int getRowCount() {

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.scan;
 
+import io.wharf.executor.local.cache.ScatteredRows;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -304,7 +305,14 @@ record SegmentSelector(
 
     private BoundScan selectByPrimaryKeys(RowBatch keys) {
         execution.chargeRows((long) PROBE_COST * keys.rowCount());
-        return BoundScan.of(readAddresses(table.findKeys(keys)));
+        long[] addresses = table.findKeys(keys);
+        ScatteredRows scattered = ScatteredRows.tryStartRead(cache, table, addresses, valueUses);
+        if (scattered == null) {
+            return BoundScan.of(readAddresses(addresses));
+        }
+        List<SegmentScan> segments = readAddresses(scattered.listOtherAddresses());
+        segments.addFirst(createScan(scattered.finishRead(execution.getContext().cancellation())));
+        return BoundScan.of(segments);
     }
 
     /** Returns how many rows a scan may copy from the pages of cold files, outside the memory budget of its query. */

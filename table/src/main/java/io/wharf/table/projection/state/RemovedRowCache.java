@@ -1,5 +1,15 @@
 package io.wharf.table.projection.state;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Objects;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.HashMap;
+import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.annotations.VisibleForTesting;
@@ -28,21 +38,39 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class RemovedRowCache {
     private static final long MAX_SIZE_BYTES = MemoryPool.HEAP.getHeapBytes() / 100;
-    private static final int OVERHEAD_BYTES_PER_ROW = 160;
+    private static final int OVERHEAD_BYTES_PER_ROW = 80;
     private static final Duration EXPIRY = Duration.ofSeconds(5);
 
-    private record Key(Object lineage, long rowId) {}
+    /** The rows of one call of {@link #prefetchRows}. */
+    private static final class Batch {
+        final Object lineage;
+        final long[] rowIds;
+        final RowBatch rows;
+        final long startNanos = System.nanoTime();
+        /** How many of the rows have been neither taken nor replaced. */
+        int cachedRowCount;
 
-    private record Row(RowBatch batch, int index, int sizeBytes) {}
+        Batch(Object lineage, long[] rowIds, RowBatch rows) {
+            this.lineage = lineage;
+            this.rowIds = rowIds;
+            this.rows = rows;
+        }
 
-    private final Cache<Key, Row> rows = Caffeine.newBuilder()
-            .maximumWeight(MAX_SIZE_BYTES)
-            .<Key, Row>weigher((_, row) -> row.sizeBytes)
-            .expireAfterWrite(EXPIRY)
-            .executor(Runnable::run)
-            .build();
+        long getSizeBytes() {
+            return (long) OVERHEAD_BYTES_PER_ROW * rowIds.length + rows.getSizeBytes();
+        }
+    }
+
+    private record Row(Batch batch, int index) {}
 
     private final LongAdder uploadReadCount = new LongAdder();
+
+    // Guarded by this.
+    private final Map<Object, Long2ObjectMap<Row>> rowsByLineage = new HashMap<>();
+    /** From the oldest to the newest. */
+    private final SequencedSet<Batch> batches = new LinkedHashSet<>();
+
+    private long sizeBytes;
 
     /**
      * Adds the committed rows at {@code addresses} of {@code table}, which has projections. An address may be absent or repeated.
@@ -81,10 +109,47 @@ public final class RemovedRowCache {
                         .selectColumns(knownIndexes)
                         .gather(indexesByAddress.values().toIntArray(), fileAddresses.length);
 
-        int rowBytes = Math.toIntExact(OVERHEAD_BYTES_PER_ROW + batch.getSizeBytes() / batch.rowCount());
-        Object lineage = TableDifference.getLineage(table);
-        for (int index = 0; index < fileAddresses.length; index++) {
-            rows.put(new Key(lineage, table.getRowId(fileAddresses[index])), new Row(batch, index, rowBytes));
+        addBatch(new Batch(
+                TableDifference.getLineage(table),
+                Arrays.stream(fileAddresses).map(table::getRowId).toArray(),
+                batch));
+    }
+
+    private synchronized void addBatch(Batch added) {
+        batches.add(added);
+        sizeBytes += added.getSizeBytes();
+        added.cachedRowCount = added.rowIds.length;
+        Long2ObjectMap<Row> rows = rowsByLineage.computeIfAbsent(added.lineage, _ -> new Long2ObjectOpenHashMap<>());
+        for (int index = 0; index < added.rowIds.length; index++) {
+            releaseRow(rows.put(added.rowIds[index], new Row(added, index)));
+        }
+        while (!batches.isEmpty()
+                && (sizeBytes > MAX_SIZE_BYTES || added.startNanos - batches.getFirst().startNanos > EXPIRY.toNanos())) {
+            Batch oldest = batches.getFirst();
+            Long2ObjectMap<Row> oldRows = Objects.requireNonNull(rowsByLineage.get(oldest.lineage));
+            for (long rowId : oldest.rowIds) {
+                Row row = oldRows.get(rowId);
+                releaseRow(row != null && row.batch.equals(oldest) ? oldRows.remove(rowId) : null);
+            }
+        }
+        rowsByLineage.values().removeIf(Map::isEmpty);
+    }
+
+    /** Removes and returns the row of each of {@code rowIds}, or null where none is cached. */
+    private synchronized @Nullable Row[] removeRows(Object lineage, LongList rowIds) {
+        @Nullable Row[] removed = new Row[rowIds.size()];
+        Long2ObjectMap<Row> rows = rowsByLineage.get(lineage);
+        for (int index = 0; rows != null && index < removed.length; index++) {
+            removed[index] = rows.remove(rowIds.getLong(index));
+            releaseRow(removed[index]);
+        }
+        return removed;
+    }
+
+    private void releaseRow(@Nullable Row row) {
+        if (row != null && --row.batch.cachedRowCount == 0) {
+            batches.remove(row.batch);
+            sizeBytes -= row.batch.getSizeBytes();
         }
     }
 
@@ -100,27 +165,37 @@ public final class RemovedRowCache {
 
     /** Moves the cached rows among {@code changes} of {@code table} to {@code output}, and returns the other changes. */
     List<ChangedRows> takeRows(TableState table, List<ChangedRows> changes, List<RowBatch> output) {
-        Object lineage = TableDifference.getLineage(table);
-        IdentityHashMap<RowBatch, IntArrayList> indexesByBatch = new IdentityHashMap<>();
         List<ChangedRows> remaining = new ArrayList<>();
+        List<ChangedRows> removals = new ArrayList<>();
+        List<int[]> positionLists = new ArrayList<>();
+        LongArrayList rowIds = new LongArrayList();
         for (ChangedRows change : changes) {
             if (change.isAdded() || !(change.segment().getRows() instanceof DataFile)) {
                 remaining.add(change);
                 continue;
             }
-            IntArrayList missingPositions = new IntArrayList();
-            for (int position : change.positions().get()) {
-                long rowId = change.segment().getRows().getRowIds().getId(position);
-                Row row = rows.asMap().remove(new Key(lineage, rowId));
+            removals.add(change);
+            positionLists.add(change.positions().get());
+            for (int position : positionLists.getLast()) {
+                rowIds.add(change.segment().getRows().getRowIds().getId(position));
+            }
+        }
+        @Nullable Row[] rows = removeRows(TableDifference.getLineage(table), rowIds);
+        IdentityHashMap<RowBatch, IntArrayList> indexesByBatch = new IdentityHashMap<>();
+        for (int index = 0, rank = 0; index < removals.size(); index++) {
+            IntArrayList missingPositions = new IntArrayList(0);
+            for (int position : positionLists.get(index)) {
+                Row row = rows[rank++];
                 if (row == null) {
                     missingPositions.add(position);
                 } else {
                     indexesByBatch
-                            .computeIfAbsent(row.batch, _ -> new IntArrayList())
+                            .computeIfAbsent(row.batch.rows, _ -> new IntArrayList())
                             .add(row.index);
                 }
             }
             if (!missingPositions.isEmpty()) {
+                ChangedRows change = removals.get(index);
                 remaining.add(ChangedRows.selectPositions(
                         change.tree(), change.segment(), false, missingPositions.toIntArray()));
             }
