@@ -1,5 +1,6 @@
 package io.wharf.engine;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +85,38 @@ class CatchUpTest extends EngineTestBase {
 
         assertThat(local.queryValue("SELECT string_agg(concat_ws(' ', a, b, n), ',') FROM t WHERE n <> 2"))
                 .isEqualTo("2 7 20");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "MERGE INTO items t USING deltas s ON t.id = s.id WHEN MATCHED AND s.id > 100 THEN UPDATE SET total = delta"
+                        + " WHEN NOT MATCHED THEN INSERT VALUES (s.id, 0, 0, delta)",
+                "MERGE INTO items t USING deltas s ON t.id = s.id WHEN MATCHED THEN UPDATE SET total = delta"
+                        + " WHEN NOT MATCHED THEN INSERT VALUES (s.id, 0, 0, delta)",
+                "MERGE INTO items t USING deltas s ON t.id = s.id WHEN NOT MATCHED THEN INSERT VALUES (s.id, 0, 0, delta)",
+                "INSERT INTO items SELECT id, 0, 0, delta FROM deltas ON CONFLICT (id) DO UPDATE SET total = 1 WHERE items.id > 100",
+                "INSERT INTO items SELECT id, 0, 0, delta FROM deltas ON CONFLICT (id) DO UPDATE SET total = 1",
+                "INSERT INTO items SELECT id, 0, 0, delta FROM deltas ON CONFLICT (id) DO NOTHING",
+                "INSERT INTO items SELECT id, 0, 0, delta FROM deltas ON CONFLICT DO NOTHING",
+                "UPDATE items t SET total = delta FROM deltas s WHERE t.id = s.id AND s.id > 100"
+            })
+    void followsTheDeletesOfRowsThatItLeftUnchanged(String sql) {
+        createTables(3000);
+        String concurrentWrites =
+                "DELETE FROM items WHERE id IN (5, 10, 205); INSERT INTO items VALUES (3001, 0, 7, 0);"
+                        + " UPDATE items SET hits = 1 WHERE id IN (6, 206)";
+        remote.execute("BEGIN");
+        remote.execute(concurrentWrites);
+        String expectedTag = remote.execute(sql).tag();
+        List<String> expected = remote.query("SELECT * FROM items ORDER BY id");
+        remote.execute("ROLLBACK");
+
+        Supplier<TestSession.Result> result = local.executeWithheld(sql);
+        remote.execute(concurrentWrites);
+        local.sync();
+        assertThat(result.get().tag()).isEqualTo(expectedTag);
+        assertThat(local.query("SELECT * FROM items ORDER BY id")).isEqualTo(expected);
     }
 
     @Test

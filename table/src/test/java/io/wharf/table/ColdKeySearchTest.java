@@ -1,5 +1,11 @@
 package io.wharf.table;
 
+import io.wharf.table.write.KeyChanges;
+import io.wharf.table.write.StatementChanges;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import com.google.common.reflect.Reflection;
+import java.util.function.Consumer;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -81,7 +87,16 @@ class ColdKeySearchTest {
     @TempDir
     Path directory;
 
-    private final ObjectStore store = new InMemoryObjectStore();
+    /** Receives the key of each read. */
+    private volatile Consumer<String> beforeRead = _ -> {};
+
+    private final ObjectStore objects = new InMemoryObjectStore();
+    private final ObjectStore store = Reflection.newProxy(ObjectStore.class, (_, method, arguments) -> {
+        if (method.getName().startsWith("get")) {
+            beforeRead.accept(arguments[0].toString());
+        }
+        return method.invoke(objects, arguments);
+    });
     private final Random random = new Random(1);
     private final ClusterFormat format = new ClusterFormat(6);
     private KeyKind kind = KeyKind.CONSECUTIVE;
@@ -164,6 +179,47 @@ class ColdKeySearchTest {
         ReadStatistics reads = measureSearch(updatedNumbers[0]);
         assertThat(reads.getRequestCount()).isBetween(3L, 14L);
         assertThat(reads.getFetchedBytes()).isLessThan(10_000);
+    }
+
+    @Test
+    void searchesTheRunsWhileItWaitsForKeySlots() {
+        format.raiseVersion(ClusterFormat.LATEST_VERSION);
+        loadTable(KeyKind.WITH_GAPS);
+        long[] updatedNumbers = updateRows(100);
+        for (int round = 0; round < 5; round++) {
+            var _ = updateRows(100);
+        }
+        completeRuns();
+        RowBatch keys = createKeys(LongStream.concat(Arrays.stream(updatedNumbers), random.longs(50, 0, ROW_COUNT))
+                .toArray());
+        long[] expectedAddresses = getTable(writer).findKeys(keys);
+        try (TestDatabase reader = startReader()) {
+            CompletableFuture<Boolean> runRead = new CompletableFuture<Boolean>().completeOnTimeout(false, 1, TimeUnit.MINUTES);
+            beforeRead = key -> {
+                var _ = key.endsWith(".parquet") ? runRead.join() : runRead.complete(true);
+            };
+            assertThat(getTable(reader).findKeys(keys)).isEqualTo(expectedAddresses);
+            assertThat(runRead).isCompletedWithValue(true);
+        }
+    }
+
+    @Test
+    void findsTheChangedKeysOfATransactionWithoutReadingOtherRows() {
+        format.raiseVersion(ClusterFormat.LATEST_VERSION);
+        loadTable(KeyKind.WITH_GAPS);
+        Workspace before = writer.beginTransaction();
+        Workspace after = TestDatabase.insertRows(before, createRows(new long[] {ROW_COUNT}));
+        long[] updatedNumbers = updateRows(30);
+        StatementChanges changes = new StatementChanges(before, after, TABLE_ID);
+        // This call also loads the masks.
+        assertThat(changes.findChangedKeys(writer.beginTransaction(), true).otherKeys().rowCount())
+                .isEqualTo(30);
+
+        ReadStatistics reads = new ReadStatistics();
+        KeyChanges keys = reads.measureReads(() -> changes.findChangedKeys(writer.beginTransaction(), false));
+        assertThat(keys.contendedKeys().rowCount()).isZero();
+        assertThat(keys.otherKeys().rowCount()).isEqualTo(updatedNumbers.length);
+        assertThat(reads.getReadBytes()).isZero();
     }
 
     @Test
