@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.executor.local.cache.WorkingSet;
-import io.wharf.table.DataFile;
 import io.wharf.table.TableSnapshot;
 import java.util.List;
 import java.util.Random;
@@ -14,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Lookups and point writes with a row or two in each of many files, of a table that exceeds the column cache. */
 class ScatteredLookupTest extends EngineTestBase {
-    private static final int ROW_COUNT = 200_000;
+    private static final int ROW_COUNT = 450_000;
 
     private final Random random = new Random(1);
 
@@ -45,7 +44,9 @@ class ScatteredLookupTest extends EngineTestBase {
                         .mapToObj(index -> String.valueOf(3 * 4999 * index))
                         .collect(Collectors.joining(",")));
         assertThat(remote.query(oneInEachFile)).containsExactlyInAnyOrderElementsOf(general.query(oneInEachFile));
-        assertThat(countTrackedFiles()).as("files that the lookup passed to the cache").isZero();
+        assertThat(countTrackedSpaces())
+                .as("row id spaces with a file that the cache tracks")
+                .isZero();
 
         for (int round = 0; round < 6; round++) {
             String keys = drawKeys();
@@ -53,8 +54,9 @@ class ScatteredLookupTest extends EngineTestBase {
                 String query = "SELECT * FROM t WHERE id IN (" + keys + ")" + condition;
                 assertThat(remote.query(query)).containsExactlyInAnyOrderElementsOf(general.query(query));
             }
-            List<String> expected = general.query(
-                    "SELECT id, n, label || 'x', amount + 1, added FROM t WHERE id IN (%s) ORDER BY id".formatted(keys));
+            List<String> expected =
+                    general.query("SELECT id, n, label || 'x', amount + 1, added FROM t WHERE id IN (%s) ORDER BY id"
+                            .formatted(keys));
             String otherRows = "SELECT count(*), sum(amount) FROM t WHERE id NOT IN (%s)".formatted(keys);
             String expectedTotals = general.queryValue(otherRows);
             remote.execute("UPDATE t SET label = label || 'x', amount = amount + 1 WHERE id IN (%s)".formatted(keys));
@@ -72,7 +74,7 @@ class ScatteredLookupTest extends EngineTestBase {
                 .collect(Collectors.joining(","));
     }
 
-    private long countTrackedFiles() {
+    private long countTrackedSpaces() {
         try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
             long tableId = pin.getState().getCatalog().getRelations().stream()
                     .filter(relation -> relation.name().equals("t"))
@@ -80,12 +82,12 @@ class ScatteredLookupTest extends EngineTestBase {
                     .orElseThrow()
                     .id();
             TableSnapshot table = pin.getState().getTable(tableId);
-            WorkingSet workingSet =
-                    cluster.getLocalExecutor(1).getColumnCache().getTable(tableId).describeWorkingSet(table);
+            WorkingSet workingSet = cluster.getLocalExecutor(1)
+                    .getColumnCache()
+                    .getTable(tableId)
+                    .describeWorkingSet(table);
             assertThat(workingSet.lookupStructures()).isNotEmpty();
-            return table.getSegments().stream()
-                    .filter(segment -> segment.data() instanceof DataFile file && workingSet.containsFile(file))
-                    .count();
+            return workingSet.firstRowIds().size();
         }
     }
 }

@@ -1,14 +1,9 @@
 package io.wharf.table;
 
-import io.wharf.table.write.KeyChanges;
-import io.wharf.table.write.StatementChanges;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import com.google.common.reflect.Reflection;
-import java.util.function.Consumer;
 import static io.wharf.table.TestDatabase.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.wharf.common.ClusterFormat;
@@ -29,7 +24,9 @@ import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableState;
 import io.wharf.table.state.TableSubsets;
 import io.wharf.table.write.Changes;
+import io.wharf.table.write.KeyChanges;
 import io.wharf.table.write.PartAssembler;
+import io.wharf.table.write.StatementChanges;
 import io.wharf.table.write.TableWriter;
 import io.wharf.table.write.Workspace;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -44,6 +41,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -194,7 +194,8 @@ class ColdKeySearchTest {
                 .toArray());
         long[] expectedAddresses = getTable(writer).findKeys(keys);
         try (TestDatabase reader = startReader()) {
-            CompletableFuture<Boolean> runRead = new CompletableFuture<Boolean>().completeOnTimeout(false, 1, TimeUnit.MINUTES);
+            CompletableFuture<Boolean> runRead =
+                    new CompletableFuture<Boolean>().completeOnTimeout(false, 1, TimeUnit.MINUTES);
             beforeRead = key -> {
                 var _ = key.endsWith(".parquet") ? runRead.join() : runRead.complete(true);
             };
@@ -212,7 +213,9 @@ class ColdKeySearchTest {
         long[] updatedNumbers = updateRows(30);
         StatementChanges changes = new StatementChanges(before, after, TABLE_ID);
         // This call also loads the masks.
-        assertThat(changes.findChangedKeys(writer.beginTransaction(), true).otherKeys().rowCount())
+        assertThat(changes.findChangedKeys(writer.beginTransaction(), true)
+                        .otherKeys()
+                        .rowCount())
                 .isEqualTo(30);
 
         ReadStatistics reads = new ReadStatistics();

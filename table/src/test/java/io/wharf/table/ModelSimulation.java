@@ -19,9 +19,11 @@ import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.state.ChangeCheck;
 import io.wharf.table.state.CommitPreview;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableDifference;
 import io.wharf.table.state.TableSegment;
+import io.wharf.table.state.TableState;
 import io.wharf.table.write.Changes;
 import io.wharf.table.write.CommitEncoder;
 import io.wharf.table.write.FoldWriter;
@@ -487,6 +489,8 @@ final class ModelSimulation {
         Map<Long, List<Object>> scanned = database.scanTable(snapshot);
         assertThat(scanned).hasSameSizeAs(expectedRows);
         assertThat(countLiveRows(snapshot)).isEqualTo(expectedRows.size());
+        SegmentTree tree = ((TableState) snapshot.getTable(TABLE_ID)).getTree();
+        assertThat(describeTotals(tree)).isEqualTo(describeTotals(SegmentTree.createTree(tree.listSegments())));
         long[] addresses = snapshot.getTable(TABLE_ID)
                 .findKeys(createKeys(LongStream.range(0, KEY_COUNT).boxed().toList()));
         for (int key = 0; key < KEY_COUNT; key++) {
@@ -498,6 +502,17 @@ final class ModelSimulation {
                         .formatted(key, value, scanned.get(addresses[key]), addresses[key]));
             }
         }
+    }
+
+    private static List<Object> describeTotals(SegmentTree tree) {
+        return List.of(
+                tree.getRowCount(),
+                tree.getLiveRowCount(),
+                tree.getFoldableBytes(),
+                tree.getMetadataBytes(),
+                tree.hasStoredSets(),
+                tree.listFoldableFiles(0, 1, Integer.MAX_VALUE),
+                tree.listLayeredFiles(1, Integer.MAX_VALUE));
     }
 
     private void assertSameKeys(RowBatch actualKeys, Set<Long> expectedKeys) {

@@ -1,8 +1,8 @@
 package io.wharf.table.cache;
 
-import io.wharf.data.SqlType;
 import io.wharf.common.admission.ReadAdmission;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.SqlType;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.ColumnLists;

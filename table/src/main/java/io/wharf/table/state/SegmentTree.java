@@ -270,14 +270,14 @@ public final class SegmentTree {
     /** Returns the first segment whose end row id is above {@code rowId}. */
     @Nullable
     public TableSegment findFirstEndingAfter(long rowId) {
-        TableSegment first = null;
-        Node node = root;
-        while (node != null) {
-            boolean endsAfter = node.firstRowId > rowId || node.segment.getEndRowId() > rowId;
-            first = endsAfter ? node.segment : first;
-            node = endsAfter ? node.left : node.right;
+        Node floor = null;
+        Node ceiling = null;
+        for (Node node = root; node != null; node = node.firstRowId <= rowId ? node.right : node.left) {
+            floor = node.firstRowId <= rowId ? node : floor;
+            ceiling = node.firstRowId <= rowId ? ceiling : node;
         }
-        return first;
+        Node first = floor != null && floor.segment.getEndRowId() > rowId ? floor : ceiling;
+        return first == null ? null : first.segment;
     }
 
     public @Nullable TableSegment findSegment(long firstRowId) {
@@ -512,11 +512,11 @@ public final class SegmentTree {
             splitIndex++;
         }
         boolean replaced = splitIndex < toIndex && segments.get(splitIndex).getFirstRowId() == node.firstRowId;
-        return new Node(
-                replaced ? segments.get(splitIndex) : node.segment,
-                replaceSegments(node.left, segments, fromIndex, splitIndex),
-                replaceSegments(node.right, segments, replaced ? splitIndex + 1 : splitIndex, toIndex),
-                node.statistics);
+        Node left = replaceSegments(node.left, segments, fromIndex, splitIndex);
+        Node right = replaceSegments(node.right, segments, replaced ? splitIndex + 1 : splitIndex, toIndex);
+        return !replaced && Node.keepsBounds(node.left, left) && Node.keepsBounds(node.right, right)
+                ? new Node(node, left, right)
+                : new Node(replaced ? segments.get(splitIndex) : node.segment, left, right, node.statistics);
     }
 
     private static @Nullable Node removeNode(@Nullable Node node, long firstRowId) {
@@ -620,6 +620,75 @@ public final class SegmentTree {
             KeyRange range = segment.getRows().getKeyRange();
             range = left == null ? range : range.union(left.keyRange);
             keyRange = right == null ? range : range.union(right.keyRange);
+        }
+
+        /**
+         * Copies {@code old} with children for which {@link #keepsBounds} holds. Most nodes of a commit's path are like this, and it saves them
+         * the cache misses of the segment and of an unchanged child.
+         */
+        Node(Node old, @Nullable Node left, @Nullable Node right) {
+            segment = old.segment;
+            firstRowId = old.firstRowId;
+            this.left = left;
+            this.right = right;
+            size = old.size;
+            rowCount = old.rowCount;
+            keyRange = old.keyRange;
+            hasPartialRows = old.hasPartialRows;
+            statistics = old.statistics;
+            // The old node stands for an unchanged child, so that its differences are zero.
+            Node oldLeft = left == old.left || old.left == null ? old : old.left;
+            Node newLeft = left == old.left || left == null ? old : left;
+            Node oldRight = right == old.right || old.right == null ? old : old.right;
+            Node newRight = right == old.right || right == null ? old : right;
+            hasStoredSets = old.hasStoredSets || newLeft.hasStoredSets || newRight.hasStoredSets;
+            maxLayerCount = Shorts.max(old.maxLayerCount, newLeft.maxLayerCount, newRight.maxLayerCount);
+            maxFoldableBytes =
+                    Math.max(old.maxFoldableBytes, Math.max(newLeft.maxFoldableBytes, newRight.maxFoldableBytes));
+            memoryBytes = old.memoryBytes
+                    + newLeft.memoryBytes
+                    - oldLeft.memoryBytes
+                    + newRight.memoryBytes
+                    - oldRight.memoryBytes;
+            foldableBytes = old.foldableBytes
+                    + newLeft.foldableBytes
+                    - oldLeft.foldableBytes
+                    + newRight.foldableBytes
+                    - oldRight.foldableBytes;
+            tailHeapBytes = old.tailHeapBytes
+                    + newLeft.tailHeapBytes
+                    - oldLeft.tailHeapBytes
+                    + newRight.tailHeapBytes
+                    - oldRight.tailHeapBytes;
+            metadataBytes = old.metadataBytes
+                    + newLeft.metadataBytes
+                    - oldLeft.metadataBytes
+                    + newRight.metadataBytes
+                    - oldRight.metadataBytes;
+            sharedPagesHash = old.sharedPagesHash
+                    + newLeft.sharedPagesHash
+                    - oldLeft.sharedPagesHash
+                    + newRight.sharedPagesHash
+                    - oldRight.sharedPagesHash;
+            liveRowCount = old.liveRowCount
+                    + newLeft.liveRowCount
+                    - oldLeft.liveRowCount
+                    + newRight.liveRowCount
+                    - oldRight.liveRowCount;
+            fileBytes = old.fileBytes + newLeft.fileBytes - oldLeft.fileBytes + newRight.fileBytes - oldRight.fileBytes;
+        }
+
+        /** Returns whether {@code replacement} has the rows of the subtree {@code old}, and no lower maximum. */
+        static boolean keepsBounds(@Nullable Node old, @Nullable Node replacement) {
+            return old == replacement
+                    || (old != null
+                            && replacement != null
+                            && replacement.rowCount == old.rowCount
+                            && replacement.hasPartialRows == old.hasPartialRows
+                            && (replacement.hasStoredSets || !old.hasStoredSets)
+                            && replacement.maxLayerCount >= old.maxLayerCount
+                            && replacement.maxFoldableBytes >= old.maxFoldableBytes
+                            && replacement.keyRange.equals(old.keyRange));
         }
 
         boolean outranks(Node other) {

@@ -1,11 +1,11 @@
 package io.wharf.executor.local.cache;
 
-import java.util.Arrays;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DeletionMask;
 import io.wharf.table.MemoryRows;
+import java.util.Arrays;
 import java.util.List;
 
 /** Some live rows of cold files, as a segment of their own. */

@@ -50,7 +50,9 @@ public final class ScatteredRows {
     /** Sorts {@code addresses}, and starts to read the scattered ones. Returns null if they are few, or if the cache can hold the table. */
     public static @Nullable ScatteredRows tryStartRead(
             TableCache cache, TableSnapshot table, long[] addresses, List<ColumnUse> uses) {
-        if (addresses.length < MIN_ROW_COUNT || uses.isEmpty() || table.getRowCount() <= cache.countCacheableRows(uses)) {
+        if (addresses.length < MIN_ROW_COUNT
+                || uses.isEmpty()
+                || table.getRowCount() <= cache.countCacheableRows(uses)) {
             return null;
         }
         Arrays.sort(addresses);
@@ -110,10 +112,10 @@ public final class ScatteredRows {
     public TableCache.SegmentRows finishRead(Cancellation cancellation) {
         RowBatch values = cancellation.runWithCancellableWaits(() -> files.getLookupAdmission()
                 .callRead(() -> RowBatch.concatenate(
-                        ColumnLists.listColumnTypes(columns),
-                        List.copyOf(Lists.transform(reads, Supplier::get)))));
+                        ColumnLists.listColumnTypes(columns), List.copyOf(Lists.transform(reads, Supplier::get)))));
         return new TableCache.SegmentRows(
-                SegmentReader.wrapGatheredRows(new GatheredRows(readAddresses.getLong(0), readAddresses.toLongArray(), columns, values)),
+                SegmentReader.wrapGatheredRows(
+                        new GatheredRows(readAddresses.getLong(0), readAddresses.toLongArray(), columns, values)),
                 IntArrayList.wrap(Vectors.createIndexes(values.rowCount())));
     }
 }

@@ -1,6 +1,5 @@
 package io.wharf.executor.local.scan;
 
-import io.wharf.executor.local.cache.ScatteredRows;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -10,6 +9,7 @@ import io.wharf.executor.local.cache.ColdFile;
 import io.wharf.executor.local.cache.ColumnUse;
 import io.wharf.executor.local.cache.FileGroups;
 import io.wharf.executor.local.cache.GroupSearch;
+import io.wharf.executor.local.cache.ScatteredRows;
 import io.wharf.executor.local.cache.SegmentReader;
 import io.wharf.executor.local.cache.TableCache;
 import io.wharf.executor.local.cache.TableCache.SegmentRows;

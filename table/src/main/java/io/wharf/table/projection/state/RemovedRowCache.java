@@ -1,17 +1,5 @@
 package io.wharf.table.projection.state;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.Objects;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.HashMap;
-import java.util.Map;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.annotations.VisibleForTesting;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.data.ColumnDefinition;
@@ -25,12 +13,22 @@ import io.wharf.table.state.TableState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2IntSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The projected columns of the file rows that point writes are about to delete. Each session reads its own, so that the one thread that
@@ -124,7 +122,8 @@ public final class RemovedRowCache {
             releaseRow(rows.put(added.rowIds[index], new Row(added, index)));
         }
         while (!batches.isEmpty()
-                && (sizeBytes > MAX_SIZE_BYTES || added.startNanos - batches.getFirst().startNanos > EXPIRY.toNanos())) {
+                && (sizeBytes > MAX_SIZE_BYTES
+                        || added.startNanos - batches.getFirst().startNanos > EXPIRY.toNanos())) {
             Batch oldest = batches.getFirst();
             Long2ObjectMap<Row> oldRows = Objects.requireNonNull(rowsByLineage.get(oldest.lineage));
             for (long rowId : oldest.rowIds) {
