@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.ClusterFormat;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
@@ -49,7 +50,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class IndexMaintenanceTest {
     private static final TableDefinition PLAIN_TABLE = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
@@ -81,8 +81,14 @@ class IndexMaintenanceTest {
 
     /** Steps are prepared on old versions and committed in any order, as when several nodes maintain one index. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void keepsEveryLiveRowThroughConcurrentSteps(long seed) {
+    @CsvSource({"1, 7", "2, 7", "3, 7", "4, 6"})
+    void keepsEveryLiveRowThroughConcurrentSteps(long seed, int formatVersion, @TempDir Path directory) {
+        database.close();
+        database = new TestDatabase(
+                new InMemoryObjectStore(),
+                new TableStorage.Options(directory, 1 << 26, 2, 1 << 26, 10, 3, 5),
+                new ClusterFormat(formatVersion));
+        database.createTable(PLAIN_TABLE);
         Random random = new Random(seed);
         insertRows(random, 1200);
         insertRows(random, 1200);
