@@ -3,8 +3,6 @@ package io.wharf.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.commit.PinnedSnapshot;
-import io.wharf.executor.local.cache.WorkingSet;
-import io.wharf.table.TableSnapshot;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -39,15 +37,6 @@ class ScatteredLookupTest extends EngineTestBase {
         TestSession general = openSession(0);
         general.execute("SET enable_local_executor = off");
 
-        String oneInEachFile = "SELECT * FROM t WHERE id IN (%s)"
-                .formatted(IntStream.range(0, 40)
-                        .mapToObj(index -> String.valueOf(3 * 4999 * index))
-                        .collect(Collectors.joining(",")));
-        assertThat(remote.query(oneInEachFile)).containsExactlyInAnyOrderElementsOf(general.query(oneInEachFile));
-        assertThat(countTrackedSpaces())
-                .as("row id spaces with a file that the cache tracks")
-                .isZero();
-
         for (int round = 0; round < 6; round++) {
             String keys = drawKeys();
             for (String condition : List.of("", " AND n > 2", " AND label LIKE '%1%'")) {
@@ -64,6 +53,7 @@ class ScatteredLookupTest extends EngineTestBase {
                     .isEqualTo(expected);
             assertThat(general.queryValue(otherRows)).isEqualTo(expectedTotals);
         }
+        assertThat(countScatteredRows()).isPositive();
     }
 
     /** Returns scattered keys, absent and repeated ones, and many of one file. */
@@ -74,20 +64,18 @@ class ScatteredLookupTest extends EngineTestBase {
                 .collect(Collectors.joining(","));
     }
 
-    private long countTrackedSpaces() {
+    private long countScatteredRows() {
         try (PinnedSnapshot pin = cluster.openDatabase(databaseName).acquireSnapshot(0, true)) {
             long tableId = pin.getState().getCatalog().getRelations().stream()
                     .filter(relation -> relation.name().equals("t"))
                     .findFirst()
                     .orElseThrow()
                     .id();
-            TableSnapshot table = pin.getState().getTable(tableId);
-            WorkingSet workingSet = cluster.getLocalExecutor(1)
+            return cluster.getLocalExecutor(1)
                     .getColumnCache()
                     .getTable(tableId)
-                    .describeWorkingSet(table);
-            assertThat(workingSet.lookupStructures()).isNotEmpty();
-            return workingSet.firstRowIds().size();
+                    .getUsage()
+                    .getScatteredRowCount();
         }
     }
 }

@@ -71,6 +71,7 @@ public final class ScatteredRows {
                 Long.BYTES * valueCount
                         + Math.min(2L * PageBatch.MAX_WINDOW_BYTES, (long) rowCount * ColdLookups.TYPICAL_SLOT_BYTES),
                 Ints.saturatedCast(valueCount));
+        cache.getUsage().recordScatteredRows(rowCount);
         rows.files.getLookupAdmission().runRead(rows.slots::startReads);
         return rows;
     }

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Maps;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** What this node's queries have recently done with one table. It alone decides what is warmed. Thread-safe. */
@@ -27,6 +29,7 @@ public final class TableUsage {
     private record UseKey(
             int columnId, ColumnUse.Kind kind, @Nullable ColumnFunction function) {}
 
+    private final LongAdder scatteredRowCount = new LongAdder();
     private final Map<UseKey, Long> useBits = new ConcurrentHashMap<>();
     private final Map<UseKey, Long> lastScanSeconds = new ConcurrentHashMap<>();
     private final Map<UseKey, Long> lastLookupSeconds = new ConcurrentHashMap<>();
@@ -64,6 +67,16 @@ public final class TableUsage {
 
     void recordLookup(List<ColumnUse> uses, long clockSeconds) {
         recordUses(lastLookupSeconds, uses, clockSeconds);
+    }
+
+    void recordScatteredRows(int rowCount) {
+        scatteredRowCount.add(rowCount);
+    }
+
+    /** Returns how many rows lookups have read as {@link ScatteredRows}. */
+    @VisibleForTesting
+    public long getScatteredRowCount() {
+        return scatteredRowCount.sum();
     }
 
     void recordLookupAddress(long rowAddress) {
