@@ -1,5 +1,6 @@
 package io.wharf.table;
 
+import java.io.BufferedOutputStream;
 import com.github.luben.zstd.util.Native;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
@@ -56,6 +57,10 @@ import java.util.zip.CheckedOutputStream;
 /** One node's access to the objects of tables: the store, the local caches and the workers. Thread-safe. */
 public final class TableStorage implements AutoCloseable {
     private static final int TRANSFER_THREAD_COUNT = 8;
+
+    /** Pages and slots of a few KiB would each take a system call. */
+    private static final int FILE_BUFFER_BYTES = 1 << 16;
+
     private static final int WRITE_PROBE_BYTES = 32 << 20;
 
     /** A copy of fewer columns costs the writer less than their inheritance costs readers. See journal/partial-rows.md. */
@@ -349,7 +354,7 @@ public final class TableStorage implements AutoCloseable {
     private static ObjectReference writeObject(String key, Path path, ContentWriter writer) throws IOException {
         CRC32C checksum = new CRC32C();
         CountingOutputStream output =
-                new CountingOutputStream(new CheckedOutputStream(Files.newOutputStream(path), checksum));
+                new CountingOutputStream(new BufferedOutputStream(new CheckedOutputStream(Files.newOutputStream(path), checksum), FILE_BUFFER_BYTES));
         int footerLength;
         try (output) {
             footerLength = writer.writeContent(output);

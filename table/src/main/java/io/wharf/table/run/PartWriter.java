@@ -70,7 +70,7 @@ public final class PartWriter {
 
     /** Writes entries until the part is full or the cursor ends, and returns the length of the footer. */
     public int writePart(OutputStream file) throws IOException {
-        CountingOutputStream output = new CountingOutputStream(new BufferedOutputStream(file, 1 << 16));
+        CountingOutputStream output = new CountingOutputStream(file);
         descriptor.setFirstKey(ByteString.copyFrom(source.getKey(), 0, source.getKeyLength()));
         writeLeaves(output);
         descriptor.setLastKey(ByteString.copyFrom(previousKey, 0, previousLength));

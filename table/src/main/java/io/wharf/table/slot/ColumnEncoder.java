@@ -64,6 +64,12 @@ final class ColumnEncoder {
 
     /** Writes the {@code rowCount} values of {@code vector} from {@code start}. */
     void writeColumn(ColumnVector vector, int start, int rowCount, ByteWriter output) {
+        if (vector instanceof LongVector longs && longs.getNulls() == null) {
+            output.writeByte(0);
+            System.arraycopy(longs.getValues(), start, values, 0, rowCount);
+            integers.writeIntegers(values, rowCount, output);
+            return;
+        }
         int count = selectValues(vector, start, rowCount);
         if (count == 0 && omissions.isEmpty()) {
             output.writeByte(ALL_NULL_FLAG);
@@ -108,18 +114,28 @@ final class ColumnEncoder {
         nulls.clear();
         omissions.clear();
         boolean[] nullFlags = vector.getNulls();
-        boolean hasFixedWidth = vector instanceof LongVector || vector instanceof DoubleVector;
+        boolean mayBeLarge = vector instanceof BytesVector byteStrings
+                ? hasLargeValue(byteStrings.getOffsets(), start, start + rowCount)
+                : vector instanceof ObjectVector objects && objects.findDecimalSlots() == null;
         int count = 0;
         for (int row = 0; row < rowCount; row++) {
             if (nullFlags != null && nullFlags[start + row]) {
                 nulls.set(row);
-            } else if (!hasFixedWidth && isLargeValue(vector, start + row)) {
+            } else if (mayBeLarge && isLargeValue(vector, start + row)) {
                 omissions.set(row);
             } else {
                 indexes[count++] = start + row;
             }
         }
         return count;
+    }
+
+    private static boolean hasLargeValue(int[] offsets, int start, int end) {
+        int maxLength = 0;
+        for (int index = start; index < end; index++) {
+            maxLength = Math.max(maxLength, offsets[index + 1] - offsets[index]);
+        }
+        return maxLength > MAX_VALUE_BYTES;
     }
 
     private static void writeBitmap(BitSet bits, int rowCount, ByteWriter output) {

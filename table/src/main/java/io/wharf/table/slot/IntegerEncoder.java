@@ -86,13 +86,12 @@ final class IntegerEncoder {
         long pivot = findMedian(residuals[count / 4], residuals[count / 2], residuals[count * 3 / 4]);
         long minimum = pivot;
         long maximum = pivot;
-        Arrays.fill(countsByWidth, 0);
         for (int index = 0; index < count; index++) {
             minimum = Math.min(minimum, residuals[index]);
             maximum = Math.max(maximum, residuals[index]);
-            countsByWidth[measureDistance(residuals[index], pivot)]++;
         }
-        int inlierWidth = chooseInlierWidth(count, BitPacking.computeWidth(maximum - minimum));
+        int fullWidth = BitPacking.computeWidth(maximum - minimum);
+        int inlierWidth = mayHaveOutliers(count, pivot, fullWidth) ? chooseInlierWidth(count, pivot, fullWidth) : Long.SIZE;
         int exceptionCount = 0;
         if (inlierWidth < Long.SIZE) {
             minimum = pivot;
@@ -129,8 +128,21 @@ final class IntegerEncoder {
         }
     }
 
+    /** Exceptions save nothing if many residuals need nearly the full width, which a sample shows. */
+    private boolean mayHaveOutliers(int count, long pivot, int fullWidth) {
+        int wideCount = 0;
+        for (int sample = 0; sample < MIN_MODELED_COUNT; sample++) {
+            wideCount += measureDistance(residuals[sample * count / MIN_MODELED_COUNT], pivot) >= fullWidth - 1 ? 1 : 0;
+        }
+        return wideCount < MIN_MODELED_COUNT / 4;
+    }
+
     /** Returns the greatest distance from the pivot that is not an exception, in bits, or 64 if exceptions save nothing. */
-    private int chooseInlierWidth(int count, int fullWidth) {
+    private int chooseInlierWidth(int count, long pivot, int fullWidth) {
+        Arrays.fill(countsByWidth, 0);
+        for (int index = 0; index < count; index++) {
+            countsByWidth[measureDistance(residuals[index], pivot)]++;
+        }
         int exceptionBits = fullWidth + BitPacking.computeWidth(count - 1);
         long leastBits = (long) count * fullWidth;
         int bestWidth = Long.SIZE;

@@ -144,6 +144,10 @@ final class StringEncoder {
         for (int index = 0; index < count; index++) {
             int start = offsets[index];
             int end = offsets[index + 1];
+            if (index > 0 && Arrays.equals(bytes, start, end, bytes, offsets[index - 1], start)) {
+                scratch[index] = scratch[index - 1];
+                continue;
+            }
             int bucket = (int) HASHER.hashBytesToLong(bytes, start, end - start) & hashMask;
             int entry = entriesByHash[bucket];
             while (entry >= 0

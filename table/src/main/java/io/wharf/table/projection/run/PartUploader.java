@@ -37,13 +37,11 @@ record PartUploader(UploadScope scope, RunLayout layout, RunOptions options, Con
     /** Uploads the pages that {@code content} writes. */
     ObjectReference uploadPages(Consumer<PageWriter> content) {
         ObjectReference object = scope.storage().createObject(scope.createDataKey("projection"), output -> {
-            OutputStream bufferedOutput = new BufferedOutputStream(output, 1 << 16);
             try {
-                content.accept(new PageWriter(bufferedOutput));
+                content.accept(new PageWriter(output));
             } catch (UncheckedIOException failure) {
                 throw failure.getCause();
             }
-            bufferedOutput.flush();
             return 0;
         });
         uploadListener.accept(object.getKey());
