@@ -22,6 +22,8 @@ public enum FormatFeature {
 
     SPARSE_PARTS(7, "sending the runs of a primary key to the parts of a write"),
 
+    PART_LAYERS(7, "mask layers that the parts of a write upload"),
+
     PAGE_READS(7, "reading pages of several objects in one request"),
 
     POINT_RESERVATIONS(7, "reserving a table for each batch of point writes"),

@@ -1,6 +1,5 @@
 package io.wharf.table;
 
-import java.io.BufferedOutputStream;
 import com.github.luben.zstd.util.Native;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Lists;
@@ -43,6 +42,7 @@ import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import io.wharf.table.write.UploadListener;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -353,8 +353,8 @@ public final class TableStorage implements AutoCloseable {
     /** The checksum is that of the bytes in memory, so damage to the file cannot get a valid one. */
     private static ObjectReference writeObject(String key, Path path, ContentWriter writer) throws IOException {
         CRC32C checksum = new CRC32C();
-        CountingOutputStream output =
-                new CountingOutputStream(new BufferedOutputStream(new CheckedOutputStream(Files.newOutputStream(path), checksum), FILE_BUFFER_BYTES));
+        CountingOutputStream output = new CountingOutputStream(new BufferedOutputStream(
+                new CheckedOutputStream(Files.newOutputStream(path), checksum), FILE_BUFFER_BYTES));
         int footerLength;
         try (output) {
             footerLength = writer.writeContent(output);

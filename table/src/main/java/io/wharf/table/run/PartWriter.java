@@ -8,7 +8,6 @@ import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.page.PageChecksums;
 import io.wharf.table.proto.IndexPart;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

@@ -91,7 +91,8 @@ final class IntegerEncoder {
             maximum = Math.max(maximum, residuals[index]);
         }
         int fullWidth = BitPacking.computeWidth(maximum - minimum);
-        int inlierWidth = mayHaveOutliers(count, pivot, fullWidth) ? chooseInlierWidth(count, pivot, fullWidth) : Long.SIZE;
+        int inlierWidth =
+                mayHaveOutliers(count, pivot, fullWidth) ? chooseInlierWidth(count, pivot, fullWidth) : Long.SIZE;
         int exceptionCount = 0;
         if (inlierWidth < Long.SIZE) {
             minimum = pivot;

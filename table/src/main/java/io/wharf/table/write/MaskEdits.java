@@ -5,8 +5,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
+import io.wharf.table.deletes.MaskLayer;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.state.PagedMask;
+import io.wharf.table.state.StoredFile;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -73,6 +75,29 @@ final class MaskEdits {
             }
         }
         return true;
+    }
+
+    /**
+     * Like {@link #deleteRows}, for the uploaded positions of {@code layer}, which count from {@code firstAddress}. If those are the first
+     * edit of a committed file, its mask takes the layer, which is then not read.
+     */
+    boolean deleteLayer(long firstAddress, MaskLayer layer) {
+        TableSegment segment = table.getSegmentOfAddress(firstAddress);
+        if (segment.getRows() instanceof StoredFile
+                && firstAddress < RowIdSpace.STAGED.firstId
+                && segment == original.getSegmentOfAddress(firstAddress)
+                && !editsByFirstAddress.containsKey(firstAddress)) {
+            table = table.withTree(table.getTree()
+                    .putSegment(segment.withMask(segment.getMask().addLayers(List.of(layer)))));
+            return true;
+        }
+        RowIdSet.Builder addresses = new RowIdSet.Builder();
+        layer.visitWords((wordIndex, word) -> {
+            for (long bits = word; bits != 0; bits &= bits - 1) {
+                addresses.addId(firstAddress + (long) wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits));
+            }
+        });
+        return deleteRows(addresses.build());
     }
 
     /** Deletes the positions of {@code segment} whose bits {@code words} has, and returns how many were live. */

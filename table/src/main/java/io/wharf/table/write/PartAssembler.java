@@ -194,7 +194,7 @@ public final class PartAssembler {
         WrittenPart part = parsePart(bytes);
         filesByPartIndex.put(partIndex, part.getFilesList());
         deltasByPartIndex.put(partIndex, part.getProjectionDelta());
-        return deletes.deleteRows(RowIdSet.decodeSet(part.getDeletedAddresses()));
+        return PartDeletes.applyDeletes(scope.storage(), part, deletes);
     }
 
     /** Appends the files to the table in the order of the part indexes. No part may follow. */

@@ -327,10 +327,10 @@ public final class TableWriter implements AutoCloseable {
     /** Uploads all rows, and returns the changes for {@link PartAssembler#addPart}. It does not check the keys. */
     public ByteString finishPart() {
         TableState masked = deletes.buildTable();
-        WrittenPart.Builder part = WrittenPart.newBuilder()
-                .addAllFiles(fileWriter.finishFiles())
-                .setDeletedAddresses(
-                        MaskEdits.findDeletedAddresses(masked, original).encodeSet());
+        WrittenPart.Builder part = WrittenPart.newBuilder();
+        fileWriter.endFile();
+        PartDeletes.encodeDeletes(workspace.getUploadScope(), masked, original, part);
+        part.addAllFiles(fileWriter.finishFiles());
         if (collector != null) {
             part.setProjectionDelta(collector.finishPart(stageFiles(masked)));
         }

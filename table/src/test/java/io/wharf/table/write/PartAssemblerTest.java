@@ -14,6 +14,7 @@ import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
 import io.wharf.table.Segment;
 import io.wharf.table.TestDatabase;
+import io.wharf.table.proto.WrittenPart;
 import io.wharf.table.state.TableSubsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +47,41 @@ class PartAssemblerTest {
 
             assertThat(copy.getTable(TABLE_ID).getSegments()).hasSizeGreaterThan(segments.size());
             assertThat(database.scanTable(copy)).hasSize(118).isEqualTo(database.scanTable(database.head));
+        }
+    }
+
+    @Test
+    void takesTheLayerOfAPartUnlessAnotherHasDeletedRowsOfItsFile(@TempDir Path directory)
+            throws InvalidProtocolBufferException {
+        try (TestDatabase database = new TestDatabase(directory)) {
+            TableDefinition table = TestDatabase.defineTable(TABLE_ID, "t", List.of(SqlType.BIGINT));
+            database.createTable(table);
+            database.commitRows(LongStream.range(0, 100));
+            PartAssembler assembler = new PartAssembler(database.beginTransaction(), TABLE_ID);
+            ByteString target = assembler.encodeTarget(
+                    table, database.head.getTable(TABLE_ID).getSegments());
+            ByteString firstPart = deletePositions(database, target, 0, 5);
+            long pageCount = database.storage.getStoredSetCache().getReadPageCount();
+
+            assertThat(assembler.addPart(0, firstPart)).isTrue();
+            assertThat(WrittenPart.parseFrom(firstPart).getDeletedAddresses()).isEmpty();
+            assertThat(database.storage.getStoredSetCache().getReadPageCount()).isEqualTo(pageCount);
+            assertThat(assembler.addPart(1, deletePositions(database, target, 5, 9)))
+                    .isTrue();
+            assertThat(assembler.addPart(2, deletePositions(database, target, 4, 5)))
+                    .isFalse();
+            assertThat(assembler.addPart(3, deletePositions(database, target, 8, 12)))
+                    .isFalse();
+        }
+    }
+
+    private static ByteString deletePositions(TestDatabase database, ByteString target, int start, int end)
+            throws InvalidProtocolBufferException {
+        try (TableWriter writer = PartTargets.decodeTarget(database.storage, target)
+                .workspace()
+                .openWriter(TABLE_ID, TableWriter.RepeatedKeyPolicy.UNIQUE_VIOLATION)) {
+            LongStream.range(start, end).forEach(position -> writer.deleteRow(RowIdSpace.BULK.firstId + position));
+            return writer.finishPart();
         }
     }
 

@@ -5,8 +5,6 @@ import io.wharf.table.projection.SignedRows;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.ProjectionPart;
 import io.wharf.table.write.UploadScope;
-import java.io.BufferedOutputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
