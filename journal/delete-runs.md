@@ -177,9 +177,6 @@ The second step meets the heap target and changes only `StoredFile` and `TableSe
 
 - Decoded id pages take 20 bytes for 64 ids, and could take 10.
 - A bulk write to tens of thousands of files, beside deletes in the same files, cannot finish within a reservation. The owner should hold those deletes itself while it loads their pages, and the file list should be an object.
-- The mask of a file that the same transaction has written stays in the heap, and is inline in the commit.
-- A write inside `WITH` and `SELECT FOR UPDATE` still collect their deleted ids in one set, and get 53000 above 2^31 rows.
 - The mask pages of a bulk write's targets are requested as its rows arrive, not in batches.
 - A query of the light lane waits for a missing page on its own thread.
-- A table with projections still reads the rows of whole files that it deletes. No table can declare a retention.
 - Delete files (`IdDeletes`, `DeleteFile`, `DeleteFileCache`) can go once cluster format version 6 is no longer written. `StoredFile` and `Checkpoint` in `table.state` still do I/O themselves.

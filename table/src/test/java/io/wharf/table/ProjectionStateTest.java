@@ -148,6 +148,32 @@ public class ProjectionStateTest {
         assertThat(getProjection().listRunIds()).containsExactly(merge.outputId());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void validatesAFloorAgainIfALaterRowIsInARunOrABuild(boolean startsBuild) {
+        completeBuild();
+        Workspace delete = new RangeDeletes(
+                        database.beginTransaction(), TABLE_ID, ColumnRange.createBefore(PLAIN.getColumnById(1), 9000))
+                .deleteRows()
+                .workspace();
+        TransactionChanges changes = delete.toChanges();
+        database.commitWorkspace(insertLateRows(database.beginTransaction(), new Random(0), 5));
+        assertThat(database.head.checkChanges(changes)).isInstanceOf(ChangeCheck.Valid.class);
+        assertEqualToScan(database.head.applyChanges(changes));
+
+        database.commitChanges(
+                startsBuild ? createBuildStart() : getProjection().writeRefresh());
+
+        assertThat(database.head.checkChanges(changes)).isInstanceOf(ChangeCheck.Revalidate.class);
+        assertThat(database.commitWorkspace(delete)
+                        .getWrites(0)
+                        .getProjectionDelta()
+                        .getFloorsCount())
+                .isOne();
+        completeBuild();
+        assertEqualToScan(database.head);
+    }
+
     @Test
     void discardsTheStagedSharesOfAMergeAtATimeFloor() {
         completeBuild();
@@ -170,6 +196,7 @@ public class ProjectionStateTest {
                 database.commitWorkspace(new RangeDeletes(database.beginTransaction(), TABLE_ID, range)
                         .deleteRows()
                         .workspace());
+                assertThat(database.head.listObjects()).noneMatch(Changes.listObjects(edit.get())::contains);
                 hasFloor = true;
             }
             assertEqualToScan(database.head);

@@ -36,7 +36,8 @@ final class DatabaseRetention {
     /** A table has about this many steps in its period, within the limits on their interval. */
     private static final int STEPS_PER_PERIOD = 1000;
 
-    private static final int MAX_INTERVAL_FACTOR = 10;
+    /** A bulk write that catches up across a step compares all its rows, so steps stay small. */
+    private static final int MAX_INTERVAL_FACTOR = 3;
 
     /** Without a backlog, the steps of a table take at most this fraction of the time. */
     private static final int IDLE_FACTOR = 20;

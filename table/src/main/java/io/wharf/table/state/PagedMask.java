@@ -141,8 +141,17 @@ public final class PagedMask implements DeletionMask {
         return word;
     }
 
-    /** Clears the deleted positions in {@code words}, which has a bit for each position, and returns it. */
+    /** Clears the deleted positions in {@code words}, which has a bit for each position, and returns it. It takes at most one round trip. */
     public long[] clearDeletedRows(long[] words) {
+        if (layers.length > 0) {
+            PageLoads loads = new PageLoads();
+            for (int index = 0; index < words.length; index++) {
+                if (words[index] != 0) {
+                    requestWord(index, loads);
+                }
+            }
+            loads.loadPages();
+        }
         for (int index = 0; index < words.length; index++) {
             words[index] &= words[index] == 0 ? 0 : ~getWord(index);
         }
