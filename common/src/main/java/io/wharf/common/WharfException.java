@@ -57,7 +57,15 @@ public final class WharfException extends RuntimeException {
         return new WharfException(message, retryAfter).withHint("retry_after_ms=" + retryAfter.toMillis());
     }
 
-    /** Returns the delay that the hint of {@link #createOverloaded} states, or zero for another error. */
+    /** Returns a copy of this result of {@link #createOverloaded}, whose hint has {@code advice} after the delay. */
+public WharfException copyRefusal(String advice) {
+WharfException copy = createOverloaded(String.valueOf(getMessage()), retryAfter);
+copy.detail = detail;
+copy.context = context;
+return copy.withHint(copy.hint + advice);
+}
+
+/** Returns the delay that the hint of {@link #createOverloaded} states, or zero for another error. */
     public Duration getRetryAfter() {
         return retryAfter;
     }

@@ -1,5 +1,6 @@
 package io.wharf.executor.planner;
 
+import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowStream;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PhysicalPlan;
@@ -54,10 +55,13 @@ final class PlannedQuery implements PreparedQuery {
         if (rows != null) {
             return rows;
         }
-        return usageRecorder == null
-                ? executeWithFallback(context)
-                : usageRecorder.recordRun(() -> executeWithFallback(context));
-    }
+        try {
+return usageRecorder == null ? executeWithFallback(context) : usageRecorder.recordRun(() -> executeWithFallback(context));
+} catch (WharfException error) {
+List<String> definitions = localPlan != null && error.getRetryAfter().isPositive() ? localPlan.listMissingProjections() : List.of();
+throw definitions.isEmpty() ? error : error.copyRefusal(". To avoid the scan: " + String.join("; ", definitions));
+}
+}
 
     @Override
     public List<String> explainPlan(ExecutionContext context) {

@@ -1,5 +1,8 @@
 package io.wharf.executor.local.projection;
 
+import io.wharf.common.WharfException;
+import io.wharf.sql.system.IndexColumns;
+import java.util.Objects;
 import com.google.common.collect.Lists;
 import io.wharf.data.IndexDefinition;
 import io.wharf.executor.local.cache.ColumnCache;
@@ -129,11 +132,25 @@ public final class ProjectionAdvisor {
         }
         for (TableUse use : uses) {
             TableSnapshot table = use.input.access().getTable(execution);
-            use.listAdvice(execution).forEach(index -> getScans(table).recordScan(index, table.getRowCount()));
+            try {
+use.listAdvice(execution).forEach(index -> getScans(table).recordScan(index, table.getRowCount()));
+} catch (WharfException _) {
+// The query does not need the sample that could not be read.
+execution.getContext().cancellation().throwIfCancelled();
+}
         }
     }
 
-    private UnindexedScans getScans(TableSnapshot table) {
+    /** Returns the statements that create the projections that were recorded. */
+public List<String> listDefinitions() {
+return uses.stream()
+ .flatMap(use -> Objects.requireNonNullElse(use.advice, List.<IndexDefinition>of()).stream()
+    .map(index -> new IndexColumns(use.input.access().getScan().table(), index).formatUnnamedDefinition()))
+ .distinct()
+ .toList();
+}
+
+private UnindexedScans getScans(TableSnapshot table) {
         return cache.getTable(table.getDefinition().id()).getUnindexedScans();
     }
 }

@@ -1,5 +1,8 @@
 package io.wharf.executor.local.summary;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import com.google.common.base.Suppliers;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
@@ -32,7 +35,11 @@ final class SummaryEntry {
 
     private static final int MAX_SAMPLED_COST = 131_072;
 
-    final UpdateQueue currentUpdates;
+    /** A first build in the background, which started at {@code startNanos}. */
+record Build(CompletableFuture<Optional<SummaryUpdate.Answer>> answer, long startNanos) {}
+
+final AtomicReference<@Nullable Build> runningBuild = new AtomicReference<>();
+final UpdateQueue currentUpdates;
     final UpdateQueue distantUpdates;
     final WorkLock scanLock = new WorkLock();
     final WindowClusters clusters = new WindowClusters();

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.common.Cancellation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
@@ -29,6 +30,9 @@ final class SummaryUpdate implements AutoCloseable {
     private static final int MIN_LARGE_SCAN_COST = 2 * RowSummarizer.TASK_COST;
     private static final int MAX_UNSHARED_SCAN_COST = 500_000;
 
+/** A first build runs in the background from this multiple of the smallest scan that a summary replaces. */
+private static final int BACKGROUND_COST_FACTOR = 64;
+
     /** Adding a bucket with more groups or distinct values takes about as long as the rest of a query. */
     private static final int MAX_ADDED_ENTRY_COUNT = 2048;
 
@@ -52,8 +56,10 @@ final class SummaryUpdate implements AutoCloseable {
         /** It runs on the thread of a queue, which a large scan must not occupy. */
         QUEUED,
         /** No difference needs a lock. */
-        UNLOCKED
-    }
+        UNLOCKED,
+/** It is a first build that may outlast its query, and so runs on another thread. */
+BACKGROUND
+}
 
     /** The update must start again in {@code mode}. */
     static final class ModeChangeException extends RuntimeException {
@@ -323,7 +329,11 @@ final class SummaryUpdate implements AutoCloseable {
             if (mode == Mode.QUEUED) {
                 throw new ModeChangeException(Mode.UNLOCKED);
             }
-            if (!holdsScanLock) {
+            if (mode == Mode.LOCKING && closest == null && !holdsScanLock && Cancellation.findCurrent() != null
+    && cost >= (long) BACKGROUND_COST_FACTOR * request.cache().getMinDirectCost()) {
+throw new ModeChangeException(Mode.BACKGROUND);
+}
+if (!holdsScanLock) {
                 CompletableFuture<Void> release = entry.scanLock.tryAcquire();
                 if (release != null) {
                     throw new LockedException(release);

@@ -1,5 +1,10 @@
 package io.wharf.executor.local.summary;
 
+import io.wharf.executor.PreparedQuery;
+import io.wharf.executor.local.summary.RollupCache;
+import io.wharf.executor.local.summary.SummaryCache;
+import io.wharf.executor.local.summary.SummaryEntry;
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,7 +113,15 @@ final class SummaryFixture implements AutoCloseable {
         return runQuery(new PhysicalPlanner(local), sql, snapshot);
     }
 
-    /** Runs {@code sql} until its first check of the cancellation. */
+    /** Plans {@code sql} once, with advice on tables of any size, and returns the function that runs it. */
+BiFunction<DatabaseSnapshot, Cancellation, List<String>> prepareQuery(String sql) {
+local.getColumnCache().setMinAdvisedRowCount(1);
+PreparedQuery query = new PhysicalPlanner(local).prepareQuery(TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), database.getSnapshot()));
+return (snapshot, cancellation) -> cancellation.runWithCancellableWaits(() -> TestQueries.readRows(query,
+ new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, cancellation), false));
+}
+
+/** Runs {@code sql} until its first check of the cancellation. */
     void abandonQuery(String sql) {
         DatabaseSnapshot snapshot = database.getSnapshot();
         ExecutionContext context = createContext(snapshot);
