@@ -1,6 +1,8 @@
 package io.wharf.cluster.process;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.wharf.cluster.harness.TestCluster;
 import io.wharf.common.Directories;
@@ -47,6 +49,13 @@ class CacheWarmingTest {
                     .containsExactlyInAnyOrder(objectNames);
             assertThat(columnDirectory.list()).hasSize(3);
             assertThat(cluster.queryLong(NODE, QUERY)).isEqualTo(1000);
+
+cluster.executeSql(NODE, "CREATE INDEX ON orders USING projection (customer, amount)");
+assertThat(cluster.queryLong(NODE, "SELECT count(*) FROM orders WHERE customer = 7")).isEqualTo(500);
+cluster.stopCluster();
+cluster.startCluster();
+await().atMost(Duration.ofMinutes(1)).until(() -> cluster.queryLong(NODE,
+ "SELECT count(DISTINCT query) FROM wharf_query_history WHERE query LIKE '%orders WHERE customer IS NULL%' AND error_code IS NULL") == 3);
         }
     }
 }

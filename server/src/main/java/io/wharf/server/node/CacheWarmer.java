@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.DatabaseRecord;
@@ -42,12 +43,14 @@ final class CacheWarmer implements AutoCloseable {
     /** The first query loads a smaller table in a few milliseconds. */
     private static final long MIN_ROW_COUNT = 100_000;
 
-    record TableEntry(String databaseId, long tableId, boolean written, WorkingSet workingSet) {}
+    /** A release without projections rejects the last field, and can run only while it is false. */
+record TableEntry(String databaseId, long tableId, boolean written, WorkingSet workingSet, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean readsProjections) {}
 
     record GroupUsage(int formatVersion, List<TableEntry> tables) {}
 
     private final CommitService commits;
     private final ColumnCache columns;
+private final QueryWarmer queries;
     private final String objectKey;
     private final ScheduledExecutorService saver = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("cache-usage").daemon().factory());
@@ -55,7 +58,8 @@ final class CacheWarmer implements AutoCloseable {
     /** Confined to the thread of {@link #saver}. */
     private List<TableEntry> savedTables = List.of();
 
-    CacheWarmer(CommitService commits, ColumnCache columns) {
+    CacheWarmer(CommitService commits, ColumnCache columns, QueryWarmer queries) {
+this.queries = queries;
         this.commits = commits;
         this.columns = columns;
         objectKey = KEY_PREFIX + commits.getNode().getGroupName();
@@ -118,6 +122,9 @@ final class CacheWarmer implements AutoCloseable {
                 commits.getEnvironment().tableStorage().prefetchSparseKeyIndexes(table);
             }
             columns.getTable(entry.tableId).loadWorkingSet(table, entry.workingSet);
+if (entry.readsProjections && !columns.getTable(entry.tableId).hasProjectionQueries()) {
+ProjectionWarmup.listQueries(database.name(), table).forEach(queries::tryReplayQuery);
+}
         } catch (RuntimeException exception) {
             LOG.info("cannot warm table {} of database {}: {}", entry.tableId, database.name(), exception.toString());
         }
@@ -160,8 +167,9 @@ final class CacheWarmer implements AutoCloseable {
             if (table.snapshot().getRowCount() >= MIN_ROW_COUNT) {
                 long tableId = table.snapshot().getDefinition().id();
                 WorkingSet workingSet = columns.getTable(tableId).describeWorkingSet(table.snapshot());
-                if (table.written() || !workingSet.equals(WorkingSet.EMPTY)) {
-                    tables.add(new TableEntry(table.databaseId(), tableId, table.written(), workingSet));
+                boolean readsProjections = columns.getTable(tableId).hasProjectionQueries();
+if (table.written() || !workingSet.equals(WorkingSet.EMPTY) || readsProjections) {
+                    tables.add(new TableEntry(table.databaseId(), tableId, table.written(), workingSet, readsProjections));
                 }
             }
         }

@@ -229,10 +229,11 @@ public record ComputeNode(
         engine.setSubscriptionHandler(subscriptions);
         runtime.addService(
                 new RetentionService(engine, commits, maintenance::listLiveDatabases, RetentionService.START_DELAY));
-        runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache()))
+        QueryWarmer queryWarmer = new QueryWarmer(commits, engine);
+runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache(), queryWarmer))
                 .warmCaches();
         commits.preloadGroupDatabases();
-        QueryWarmer queryWarmer = new QueryWarmer(commits, engine);
+        
         queryWarmer.serveSamples();
         queryWarmer.replayGroupQueries();
         commits.markWarm();

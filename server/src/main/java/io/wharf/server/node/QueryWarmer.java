@@ -1,5 +1,6 @@
 package io.wharf.server.node;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodeRecord;
@@ -68,7 +69,8 @@ record QueryWarmer(CommitService commits, Engine engine) {
         }
     }
 
-    private boolean tryReplayQuery(Sample sample) {
+    @CanIgnoreReturnValue
+boolean tryReplayQuery(Sample sample) {
         try {
             QueryReplay.replayQuery(engine, sample);
             return true;

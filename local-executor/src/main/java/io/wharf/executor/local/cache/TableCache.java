@@ -81,6 +81,8 @@ public final class TableCache {
     /** The size of the table in a recent snapshot. */
     private volatile long recentRowCount;
 
+private volatile boolean hasProjectionQueries;
+
     TableCache(ColumnCache cache) {
         this.cache = cache;
         this.coldLookups = new ColdLookups(cache, this);
@@ -90,7 +92,16 @@ public final class TableCache {
         return usage;
     }
 
-    public UnindexedScans getUnindexedScans() {
+    /** Returns whether this node has planned a query that a projection of the table might serve. */
+public boolean hasProjectionQueries() {
+return hasProjectionQueries;
+}
+
+public void recordProjectionQuery() {
+hasProjectionQueries = true;
+}
+
+public UnindexedScans getUnindexedScans() {
         return unindexedScans;
     }
 
