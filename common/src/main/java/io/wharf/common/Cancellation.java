@@ -5,8 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,9 +25,15 @@ public final class Cancellation {
     private static final ScopedValue<Cancellation> CURRENT = ScopedValue.newInstance();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Set<Object> passedAdmissions = new CopyOnWriteArraySet<>();
     private volatile @Nullable WharfException reason;
     private volatile RoleQuota quota = RoleQuota.NONE;
     private volatile OptionalLong deadlineNanos = OptionalLong.empty();
+
+    /** Returns the mutable set of the queues that have admitted the statement, and so do not refuse its further work. */
+    public Set<Object> getPassedAdmissions() {
+        return passedAdmissions;
+    }
 
     public RoleQuota getQuota() {
         return quota;

@@ -58,14 +58,14 @@ public final class WharfException extends RuntimeException {
     }
 
     /** Returns a copy of this result of {@link #createOverloaded}, whose hint has {@code advice} after the delay. */
-public WharfException copyRefusal(String advice) {
-WharfException copy = createOverloaded(String.valueOf(getMessage()), retryAfter);
-copy.detail = detail;
-copy.context = context;
-return copy.withHint(copy.hint + advice);
-}
+    public WharfException copyRefusal(String advice) {
+        WharfException copy = createOverloaded(String.valueOf(getMessage()), retryAfter);
+        copy.detail = detail;
+        copy.context = context;
+        return copy.withHint(copy.hint + advice);
+    }
 
-/** Returns the delay that the hint of {@link #createOverloaded} states, or zero for another error. */
+    /** Returns the delay that the hint of {@link #createOverloaded} states, or zero for another error. */
     public Duration getRetryAfter() {
         return retryAfter;
     }

@@ -24,11 +24,11 @@ public interface PhysicalPlan {
     }
 
     /** Returns the definitions of the projections that would have served earlier, costly runs. */
-default List<String> listMissingProjections() {
-return List.of();
-}
+    default List<String> listMissingProjections() {
+        return List.of();
+    }
 
-/** Returns whether a rollup or a projection has the columns of an aggregate of the plan. The costs of earlier runs then predict nothing. */
+    /** Returns whether a rollup or a projection has the columns of an aggregate of the plan. The costs of earlier runs then predict nothing. */
     default boolean hasPrecomputedTotals(ExecutionContext context) {
         return false;
     }

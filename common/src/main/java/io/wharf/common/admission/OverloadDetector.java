@@ -34,6 +34,15 @@ public final class OverloadDetector {
     /** The warm-up starts with this sample, or with the first excessive delay. */
     private static final int WARMUP_START_SAMPLE_COUNT = 1000;
 
+    /**
+     * While an overload refuses a smaller share of the requests, its target is {@link #MILD_TARGET_FACTOR} of the overload delay. Otherwise a fixed
+     * number of busy clients, whose delay lies between the two, would be refused for ever after one stall.
+     */
+    private static final double MAX_MILD_REFUSAL_SHARE = 0.1;
+
+    private static final double MILD_TARGET_FACTOR = 0.9;
+    private static final int REFUSAL_SHARE_SAMPLE_COUNT = 2048;
+
     private record State(
             int sampleCount,
             long warmupStartNanos,
@@ -45,12 +54,13 @@ public final class OverloadDetector {
             boolean hasDrained,
             boolean overloaded,
             long overloadStartNanos,
-            long lastAboveTargetNanos) {}
+            long lastAboveTargetNanos,
+            double refusalShare) {}
 
     private final DelayLimits limits;
     private final Duration onset;
     private final AtomicReference<State> state =
-            new AtomicReference<>(new State(0, 0, 0, false, 0, 0, 0, false, false, 0, 0));
+            new AtomicReference<>(new State(0, 0, 0, false, 0, 0, 0, false, false, 0, 0, 1));
     private volatile OptionalLong pauseEndNanos = OptionalLong.empty();
 
     /** Creates the detector of a queue that depends on other nodes or processes. */
@@ -108,6 +118,10 @@ public final class OverloadDetector {
         boolean warmingUp = Math.max(0, nowNanos - warmupStartNanos)
                 < limits.warmupDuration().toNanos();
         long targetNanos = warmingUp ? WARMUP_DELAY_NANOS : limits.targetDelay().toNanos();
+        if (previous.refusalShare < MAX_MILD_REFUSAL_SHARE) {
+            targetNanos = Math.max(targetNanos, (long)
+                    (MILD_TARGET_FACTOR * (double) limits.overloadDelay().toNanos()));
+        }
         excessive &= !warmingUp || delayNanos > WARMUP_DELAY_NANOS;
         long elapsedNanos = Math.max(0, nowNanos - previous.lastSampleNanos);
         long onsetNanos = warmingUp ? WARMUP_ONSET_NANOS : getOnsetNanos(nowNanos);
@@ -137,7 +151,12 @@ public final class OverloadDetector {
                 hasDrained,
                 staysOverloaded || (excessive && excessiveNanos == onsetNanos),
                 staysOverloaded ? previous.overloadStartNanos : nowNanos,
-                delayNanos > targetNanos ? nowNanos : previous.lastAboveTargetNanos);
+                delayNanos > targetNanos ? nowNanos : previous.lastAboveTargetNanos,
+                staysOverloaded
+                        ? previous.refusalShare
+                                + ((delayNanos > targetNanos ? 1 : 0) - previous.refusalShare)
+                                        / REFUSAL_SHARE_SAMPLE_COUNT
+                        : 1);
         state.compareAndSet(previous, next);
         return next;
     }

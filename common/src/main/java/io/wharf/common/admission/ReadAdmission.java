@@ -4,10 +4,10 @@ import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import io.wharf.common.Cancellation;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +47,16 @@ public final class ReadAdmission {
     private final String resource;
     private final Ticker ticker;
 
-    // Guarded by this.
+    /** No read waits for this lock. On a busy node, each waiter would then wait for a core in turn. */
+    private final ReentrantLock backlogLock = new ReentrantLock();
+
     private final Backlog backlog;
+    private final AtomicInteger runningCount = new AtomicInteger();
+    private final AtomicInteger unrecordedDepartureCount = new AtomicInteger();
+    private volatile boolean admitsReads = true;
+
+    /** Guarded by this. */
     private final Set<Wait> waits = new LinkedHashSet<>();
-    private final Set<Cancellation> admittedStatements = Collections.newSetFromMap(new WeakHashMap<>());
-    private int runningCount;
 
     /** @param resource the noun phrase with which a refusal names what is read */
     public ReadAdmission(String resource) {
@@ -118,22 +123,36 @@ public final class ReadAdmission {
         return Iterables.contains(Iterables.limit(waits, LIMITS.guaranteedWaitingCount()), wait);
     }
 
-    private synchronized void startRead() {
+    private void startRead() {
         Cancellation statement = Cancellation.findCurrent();
+        int count = runningCount.get();
+        updateBacklog(count);
         // Refusals cannot shorten the latency of the store itself, so some reads always run.
-        if (!backlog.tryAdmit(runningCount)
-                && runningCount >= LIMITS.guaranteedWaitingCount()
-                && !admittedStatements.contains(statement)) {
+        if (!admitsReads
+                && count >= LIMITS.guaranteedWaitingCount()
+                && (statement == null || !statement.getPassedAdmissions().contains(this))) {
             throw LIMITS.createRefusal(resource);
         }
         if (statement != null) {
-            admittedStatements.add(statement);
+            statement.getPassedAdmissions().add(this);
         }
-        runningCount++;
+        runningCount.incrementAndGet();
     }
 
-    private synchronized void endRead() {
-        backlog.recordLength(runningCount--);
-        backlog.recordDepartures(1);
+    private void endRead() {
+        unrecordedDepartureCount.incrementAndGet();
+        updateBacklog(runningCount.getAndDecrement());
+    }
+
+    /** Skips the sample if another thread is taking one. */
+    private void updateBacklog(int count) {
+        if (backlogLock.tryLock()) {
+            try {
+                admitsReads = backlog.tryAdmit(count);
+                backlog.recordDepartures(unrecordedDepartureCount.getAndSet(0));
+            } finally {
+                backlogLock.unlock();
+            }
+        }
     }
 }

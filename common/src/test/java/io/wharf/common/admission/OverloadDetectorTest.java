@@ -65,6 +65,19 @@ class OverloadDetectorTest {
     }
 
     @Test
+    void stopsRefusingBusyClientsAfterAStall() {
+        countRefusals(20_000, 0, 0);
+        assertThat(countRefusals(3000, 700, 300)).isPositive();
+        // Each refusal removes a client for a while, so the delay stays near the target, and one request in 25 exceeds
+        // it.
+        for (int round = 0; round < 400; round++) {
+            countRefusals(24, 600, 95);
+            countRefusals(1, 600, 105);
+        }
+        assertThat(countRefusals(10_000, 700, 150)).isZero();
+    }
+
+    @Test
     void admitsWhileABacklogDrains() {
         useWarmCoreQueue();
         for (int waitingCount = 2000; waitingCount > 0; waitingCount--) {

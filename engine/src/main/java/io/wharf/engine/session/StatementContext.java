@@ -169,10 +169,10 @@ final class StatementContext implements SessionContext {
 
     /** Returns {@code error} of a running query, without its values if they may be of a row that a view hides from the user. */
     WharfException redactError(WharfException error) {
-if (error.getRetryAfter().isPositive() && hasHiddenRows()) {
-// The definition of a projection could quote the view or policy.
-return error.copyRefusal("");
-}
+        if (error.getRetryAfter().isPositive() && hasHiddenRows()) {
+            // The definition of a projection could quote the view or policy.
+            return error.copyRefusal("");
+        }
         return RedactedErrors.mayShowValue(error) && !canReadViewSources.getAsBoolean()
                 ? RedactedErrors.removeValues(error)
                 : error;

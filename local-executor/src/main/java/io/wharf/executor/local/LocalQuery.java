@@ -62,11 +62,11 @@ final class LocalQuery implements PhysicalPlan {
     }
 
     @Override
-public List<String> listMissingProjections() {
-return advisor.listDefinitions();
-}
+    public List<String> listMissingProjections() {
+        return advisor.listDefinitions();
+    }
 
-@Override
+    @Override
     public boolean hasPrecomputedTotals(ExecutionContext context) {
         return hasProjectionAggregate || (summaries != null && summaries.hasRollup(new Execution(context, subqueries)));
     }

@@ -325,9 +325,9 @@ final class Planner {
         rewritten.forEach(this::prepareExpression);
         TableAccess access = TableAccess.createAccess(scan, rewritten, liveSymbols, columns);
         accesses.add(access);
-if (!access.getProjections().listScans().isEmpty()) {
-columns.getTable(scan.table().id()).recordProjectionQuery();
-}
+        if (!access.getProjections().listScans().isEmpty()) {
+            columns.getTable(scan.table().id()).recordProjectionQuery();
+        }
         return appendFilters(new Pipeline(access, List.of()), access.getResidualConditions());
     }
 

@@ -56,12 +56,19 @@ final class PlannedQuery implements PreparedQuery {
             return rows;
         }
         try {
-return usageRecorder == null ? executeWithFallback(context) : usageRecorder.recordRun(() -> executeWithFallback(context));
-} catch (WharfException error) {
-List<String> definitions = localPlan != null && error.getRetryAfter().isPositive() ? localPlan.listMissingProjections() : List.of();
-throw definitions.isEmpty() ? error : error.copyRefusal(". To avoid the scan: " + String.join("; ", definitions));
-}
-}
+            return usageRecorder == null
+                    ? executeWithFallback(context)
+                    : usageRecorder.recordRun(() -> executeWithFallback(context));
+        } catch (WharfException error) {
+            List<String> definitions =
+                    localPlan != null && error.getRetryAfter().isPositive()
+                            ? localPlan.listMissingProjections()
+                            : List.of();
+            throw definitions.isEmpty()
+                    ? error
+                    : error.copyRefusal(". To avoid the scan: " + String.join("; ", definitions));
+        }
+    }
 
     @Override
     public List<String> explainPlan(ExecutionContext context) {

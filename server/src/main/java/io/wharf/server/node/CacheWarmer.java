@@ -44,13 +44,18 @@ final class CacheWarmer implements AutoCloseable {
     private static final long MIN_ROW_COUNT = 100_000;
 
     /** A release without projections rejects the last field, and can run only while it is false. */
-record TableEntry(String databaseId, long tableId, boolean written, WorkingSet workingSet, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean readsProjections) {}
+    record TableEntry(
+            String databaseId,
+            long tableId,
+            boolean written,
+            WorkingSet workingSet,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean readsProjections) {}
 
     record GroupUsage(int formatVersion, List<TableEntry> tables) {}
 
     private final CommitService commits;
     private final ColumnCache columns;
-private final QueryWarmer queries;
+    private final QueryWarmer queries;
     private final String objectKey;
     private final ScheduledExecutorService saver = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("cache-usage").daemon().factory());
@@ -59,7 +64,7 @@ private final QueryWarmer queries;
     private List<TableEntry> savedTables = List.of();
 
     CacheWarmer(CommitService commits, ColumnCache columns, QueryWarmer queries) {
-this.queries = queries;
+        this.queries = queries;
         this.commits = commits;
         this.columns = columns;
         objectKey = KEY_PREFIX + commits.getNode().getGroupName();
@@ -122,9 +127,16 @@ this.queries = queries;
                 commits.getEnvironment().tableStorage().prefetchSparseKeyIndexes(table);
             }
             columns.getTable(entry.tableId).loadWorkingSet(table, entry.workingSet);
-if (entry.readsProjections && !columns.getTable(entry.tableId).hasProjectionQueries()) {
-ProjectionWarmup.listQueries(database.name(), table).forEach(queries::tryReplayQuery);
-}
+            if (entry.readsProjections && !columns.getTable(entry.tableId).hasProjectionQueries()) {
+                long queryCount = ProjectionWarmup.listQueries(database.name(), table).stream()
+                        .filter(queries::tryReplayQuery)
+                        .count();
+                LOG.info(
+                        "ran {} queries on the projections of table {} of database {}",
+                        queryCount,
+                        entry.tableId,
+                        database.name());
+            }
         } catch (RuntimeException exception) {
             LOG.info("cannot warm table {} of database {}: {}", entry.tableId, database.name(), exception.toString());
         }
@@ -168,8 +180,9 @@ ProjectionWarmup.listQueries(database.name(), table).forEach(queries::tryReplayQ
                 long tableId = table.snapshot().getDefinition().id();
                 WorkingSet workingSet = columns.getTable(tableId).describeWorkingSet(table.snapshot());
                 boolean readsProjections = columns.getTable(tableId).hasProjectionQueries();
-if (table.written() || !workingSet.equals(WorkingSet.EMPTY) || readsProjections) {
-                    tables.add(new TableEntry(table.databaseId(), tableId, table.written(), workingSet, readsProjections));
+                if (table.written() || !workingSet.equals(WorkingSet.EMPTY) || readsProjections) {
+                    tables.add(
+                            new TableEntry(table.databaseId(), tableId, table.written(), workingSet, readsProjections));
                 }
             }
         }

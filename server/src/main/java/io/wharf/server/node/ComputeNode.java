@@ -230,10 +230,10 @@ public record ComputeNode(
         runtime.addService(
                 new RetentionService(engine, commits, maintenance::listLiveDatabases, RetentionService.START_DELAY));
         QueryWarmer queryWarmer = new QueryWarmer(commits, engine);
-runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache(), queryWarmer))
+        runtime.addService(new CacheWarmer(commits, localExecutor.getColumnCache(), queryWarmer))
                 .warmCaches();
         commits.preloadGroupDatabases();
-        
+
         queryWarmer.serveSamples();
         queryWarmer.replayGroupQueries();
         commits.markWarm();

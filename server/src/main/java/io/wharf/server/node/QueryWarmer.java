@@ -1,6 +1,5 @@
 package io.wharf.server.node;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.wharf.catalog.NodeRecord;
@@ -69,8 +68,7 @@ record QueryWarmer(CommitService commits, Engine engine) {
         }
     }
 
-    @CanIgnoreReturnValue
-boolean tryReplayQuery(Sample sample) {
+    boolean tryReplayQuery(Sample sample) {
         try {
             QueryReplay.replayQuery(engine, sample);
             return true;

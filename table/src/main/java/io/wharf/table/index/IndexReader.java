@@ -1,5 +1,6 @@
 package io.wharf.table.index;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import io.wharf.table.DatabaseSnapshot;
@@ -20,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,17 +32,20 @@ public final class IndexReader {
     private final TableStorage storage;
     private final SegmentTree tree;
     private final StoredIndex index;
-    private final List<TableSegment> uncoveredSegments;
-    private final boolean hasPartlyCoveredSegment;
+
+    /** Most readers are opened only to find that the index does not narrow their scan. */
+    private final Supplier<List<TableSegment>> uncoveredSegments;
+
+    private final Supplier<Boolean> hasPartlyCoveredSegment;
 
     private IndexReader(TableStorage storage, SegmentTree tree, StoredIndex index) {
         this.storage = storage;
         this.tree = tree;
         this.index = index;
-        uncoveredSegments = index.listUncoveredSegments(tree);
-        hasPartlyCoveredSegment = uncoveredSegments.stream()
+        uncoveredSegments = Suppliers.memoize(() -> index.listUncoveredSegments(tree));
+        hasPartlyCoveredSegment = Suppliers.memoize(() -> uncoveredSegments.get().stream()
                 .anyMatch(segment -> index.coveredIds()
-                        .intersects(Range.closedOpen(segment.getFirstRowId(), segment.getEndRowId())));
+                        .intersects(Range.closedOpen(segment.getFirstRowId(), segment.getEndRowId()))));
     }
 
     /** Returns whether an index of {@code table} covers some rows. */
@@ -61,7 +66,7 @@ public final class IndexReader {
     }
 
     public List<Segment> listUncoveredSegments() {
-        return Lists.transform(uncoveredSegments, TableSegment::asSegment);
+        return Lists.transform(uncoveredSegments.get(), TableSegment::asSegment);
     }
 
     /**
@@ -98,7 +103,8 @@ public final class IndexReader {
     private void addLiveRow(EntryCursor entry, EntryBuffer rows) {
         long address = tree.findLiveAddress(entry.getRowId());
         if (address != TableSnapshot.ABSENT
-                && (!hasPartlyCoveredSegment || index.coversSegment(Objects.requireNonNull(tree.findFloor(address))))) {
+                && (!hasPartlyCoveredSegment.get()
+                        || index.coversSegment(Objects.requireNonNull(tree.findFloor(address))))) {
             rows.addEntry(entry.getKey(), entry.getKeyLength(), address);
         }
     }

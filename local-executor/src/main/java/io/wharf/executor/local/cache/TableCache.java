@@ -81,7 +81,7 @@ public final class TableCache {
     /** The size of the table in a recent snapshot. */
     private volatile long recentRowCount;
 
-private volatile boolean hasProjectionQueries;
+    private volatile boolean hasProjectionQueries;
 
     TableCache(ColumnCache cache) {
         this.cache = cache;
@@ -93,15 +93,15 @@ private volatile boolean hasProjectionQueries;
     }
 
     /** Returns whether this node has planned a query that a projection of the table might serve. */
-public boolean hasProjectionQueries() {
-return hasProjectionQueries;
-}
+    public boolean hasProjectionQueries() {
+        return hasProjectionQueries;
+    }
 
-public void recordProjectionQuery() {
-hasProjectionQueries = true;
-}
+    public void recordProjectionQuery() {
+        hasProjectionQueries = true;
+    }
 
-public UnindexedScans getUnindexedScans() {
+    public UnindexedScans getUnindexedScans() {
         return unindexedScans;
     }
 

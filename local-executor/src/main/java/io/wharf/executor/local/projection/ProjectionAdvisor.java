@@ -1,9 +1,7 @@
 package io.wharf.executor.local.projection;
 
-import io.wharf.common.WharfException;
-import io.wharf.sql.system.IndexColumns;
-import java.util.Objects;
 import com.google.common.collect.Lists;
+import io.wharf.common.WharfException;
 import io.wharf.data.IndexDefinition;
 import io.wharf.executor.local.cache.ColumnCache;
 import io.wharf.executor.local.cache.UnindexedScans;
@@ -14,9 +12,11 @@ import io.wharf.executor.local.scan.ProjectionScan;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
+import io.wharf.sql.system.IndexColumns;
 import io.wharf.table.TableSnapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -133,24 +133,26 @@ public final class ProjectionAdvisor {
         for (TableUse use : uses) {
             TableSnapshot table = use.input.access().getTable(execution);
             try {
-use.listAdvice(execution).forEach(index -> getScans(table).recordScan(index, table.getRowCount()));
-} catch (WharfException _) {
-// The query does not need the sample that could not be read.
-execution.getContext().cancellation().throwIfCancelled();
-}
+                use.listAdvice(execution).forEach(index -> getScans(table).recordScan(index, table.getRowCount()));
+            } catch (WharfException _) {
+                // The query does not need the sample that could not be read.
+                execution.getContext().cancellation().throwIfCancelled();
+            }
         }
     }
 
     /** Returns the statements that create the projections that were recorded. */
-public List<String> listDefinitions() {
-return uses.stream()
- .flatMap(use -> Objects.requireNonNullElse(use.advice, List.<IndexDefinition>of()).stream()
-    .map(index -> new IndexColumns(use.input.access().getScan().table(), index).formatUnnamedDefinition()))
- .distinct()
- .toList();
-}
+    public List<String> listDefinitions() {
+        return uses.stream()
+                .flatMap(use -> Objects.requireNonNullElse(use.advice, List.<IndexDefinition>of()).stream()
+                        .map(index -> new IndexColumns(
+                                        use.input.access().getScan().table(), index)
+                                .formatUnnamedDefinition()))
+                .distinct()
+                .toList();
+    }
 
-private UnindexedScans getScans(TableSnapshot table) {
+    private UnindexedScans getScans(TableSnapshot table) {
         return cache.getTable(table.getDefinition().id()).getUnindexedScans();
     }
 }

@@ -6,6 +6,7 @@ import io.wharf.common.admission.AdmissionQueue;
 import io.wharf.common.admission.DelayLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -25,18 +26,24 @@ public final class ProjectionAdmission {
     private static final int CORES_PER_COSTLY_READ = 4;
     private static final int WAITING_READS_PER_PERMIT = 8;
 
+    /** The light lane's queue has this fraction of its permits. The others need no lock, for which a busy node's reads would wait in turn. */
+    private static final int QUEUED_PERMIT_DIVISOR = 4;
+
     private record Lane(AdmissionQueue queue, long maxWork, Duration timeout) {}
 
     private final List<Lane> lanes;
+    private final Semaphore unqueuedPermits;
 
     public ProjectionAdmission(int coreCount) {
         int permitCount = Math.ceilDiv(coreCount, CORES_PER_COSTLY_READ);
         int waitingCount = WAITING_READS_PER_PERMIT * permitCount;
+        int lightCount = LIGHT_READS_PER_CORE * coreCount;
+        unqueuedPermits = new Semaphore(lightCount - lightCount / QUEUED_PERMIT_DIVISOR);
         lanes = List.of(
                 new Lane(
                         createQueue(
                                 "a read of a projection",
-                                LIGHT_READS_PER_CORE * coreCount,
+                                lightCount / QUEUED_PERMIT_DIVISOR,
                                 createLimits(DelayLimits.INTERACTIVE.guaranteedWaitingCount(), Duration.ofSeconds(1))),
                         MAX_LIGHT_WORK,
                         Duration.ofSeconds(10)),
@@ -80,6 +87,7 @@ public final class ProjectionAdmission {
         private long work;
         private boolean isAdmitted;
         private boolean hasPermit;
+        private boolean isUnqueued;
 
         private Run(Cancellation cancellation) {
             this.cancellation = cancellation;
@@ -111,7 +119,8 @@ public final class ProjectionAdmission {
 
         private void acquirePermit() {
             Lane lane = lanes.get(laneIndex);
-            if (!lane.queue.tryAcquirePermit()) {
+            isUnqueued = laneIndex == 0 && unqueuedPermits.tryAcquire();
+            if (!isUnqueued && !lane.queue.tryAcquirePermit()) {
                 if (isAdmitted) {
                     lane.queue.acquireAdmittedPermit(cancellation);
                 } else {
@@ -123,10 +132,12 @@ public final class ProjectionAdmission {
         }
 
         private void releasePermit() {
-            if (hasPermit) {
-                hasPermit = false;
+            if (hasPermit && isUnqueued) {
+                unqueuedPermits.release();
+            } else if (hasPermit) {
                 lanes.get(laneIndex).queue.releasePermit();
             }
+            hasPermit = false;
         }
     }
 }

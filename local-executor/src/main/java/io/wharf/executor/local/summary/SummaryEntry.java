@@ -1,14 +1,14 @@
 package io.wharf.executor.local.summary;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import com.google.common.base.Suppliers;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.wharf.common.admission.ReadAdmission;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +36,10 @@ final class SummaryEntry {
     private static final int MAX_SAMPLED_COST = 131_072;
 
     /** A first build in the background, which started at {@code startNanos}. */
-record Build(CompletableFuture<Optional<SummaryUpdate.Answer>> answer, long startNanos) {}
+    record Build(CompletableFuture<Optional<SummaryUpdate.Answer>> answer, long startNanos) {}
 
-final AtomicReference<@Nullable Build> runningBuild = new AtomicReference<>();
-final UpdateQueue currentUpdates;
+    final AtomicReference<@Nullable Build> runningBuild = new AtomicReference<>();
+    final UpdateQueue currentUpdates;
     final UpdateQueue distantUpdates;
     final WorkLock scanLock = new WorkLock();
     final WindowClusters clusters = new WindowClusters();

@@ -1,10 +1,8 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.common.cpu.CpuAccount;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import io.wharf.common.Cancellation;
 import io.wharf.common.WharfException;
+import io.wharf.common.cpu.CpuAccount;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.local.runtime.DetachedSession;
 import io.wharf.executor.local.runtime.Execution;
@@ -12,10 +10,12 @@ import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.state.TableDifference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -43,8 +43,8 @@ record SummaryRequest(
     /** A direct scan that costs this many times the minimum for a summary is recorded before it runs. Its estimate can be a 16th of its cost. */
     private static final int ANNOUNCED_SCAN_FACTOR = 2;
 
-private static final Duration MAX_BUILD_WAIT = Duration.ofSeconds(5);
-private static final Duration BUILD_RETRY_DELAY = Duration.ofSeconds(2);
+    private static final Duration MAX_BUILD_WAIT = Duration.ofSeconds(5);
+    private static final Duration BUILD_RETRY_DELAY = Duration.ofSeconds(2);
 
     /** Computes a query's result without a summary. */
     interface DirectScan {
@@ -147,12 +147,11 @@ private static final Duration BUILD_RETRY_DELAY = Duration.ofSeconds(2);
             return null;
         }
         try (SummaryUpdate update = new SummaryUpdate(this, entry, mode, hasWaited)) {
-            SummaryUpdate.Answer answer =
-                    switch (mode) {
-case QUEUED -> awaitQueue(update.getQueue(), entry);
-case BACKGROUND -> awaitBuild(entry);
-case LOCKING, UNLOCKED -> tryAnswer(update, entry);
-};
+            SummaryUpdate.Answer answer = switch (mode) {
+                case QUEUED -> awaitQueue(update.getQueue(), entry);
+                case BACKGROUND -> awaitBuild(entry);
+                case LOCKING, UNLOCKED -> tryAnswer(update, entry);
+            };
             if (answer != null) {
                 entry.recordAnswer();
                 cache.recordAnswer(execution);
@@ -164,44 +163,52 @@ case LOCKING, UNLOCKED -> tryAnswer(update, entry);
     private SummaryUpdate.@Nullable Answer awaitQueue(UpdateQueue queue, SummaryEntry entry) {
         // The update outlives a cancelled statement.
         SummaryRequest detached = detachFromSession();
-        CompletableFuture<Optional<SummaryUpdate.Answer>> answer =
-                queue.submitUpdate(getSnapshot().getVersion(shape.getTableId()), window.start(), () -> detached.runUpdate(entry, SummaryUpdate.Mode.QUEUED));
+        CompletableFuture<Optional<SummaryUpdate.Answer>> answer = queue.submitUpdate(
+                getSnapshot().getVersion(shape.getTableId()),
+                window.start(),
+                () -> detached.runUpdate(entry, SummaryUpdate.Mode.QUEUED));
         WorkLock.awaitCompletion(answer, execution.getContext().cancellation());
         return answer.join().orElse(null);
     }
 
     /** Starts the first build and waits for its answer. If it is running already, waits only while it is young, and then throws 53000. */
-private SummaryUpdate.@Nullable Answer awaitBuild(SummaryEntry entry) {
-    Cancellation cancellation = execution.getContext().cancellation();
-    SummaryRequest detached = detachFromSession();
-    SummaryEntry.Build build = new SummaryEntry.Build(new CompletableFuture<>(), System.nanoTime());
-    SummaryEntry.Build running = entry.runningBuild.compareAndExchange(null, build);
-    if (running == null) {
-        var _ = build.answer().completeAsync(CpuAccount.propagateAccount(() -> {
-            try {
-                return detached.runUpdate(entry, SummaryUpdate.Mode.UNLOCKED);
-            } finally {
-                entry.runningBuild.set(null);
-            }
-        }), cache.getQueueThreads());
-        WorkLock.awaitCompletion(build.answer().copy(), cancellation);
-        return build.answer().join().orElse(null);
+    private SummaryUpdate.@Nullable Answer awaitBuild(SummaryEntry entry) {
+        Cancellation cancellation = execution.getContext().cancellation();
+        SummaryRequest detached = detachFromSession();
+        SummaryEntry.Build build = new SummaryEntry.Build(new CompletableFuture<>(), System.nanoTime());
+        SummaryEntry.Build running = entry.runningBuild.compareAndExchange(null, build);
+        if (running == null) {
+            var _ = build.answer()
+                    .completeAsync(
+                            CpuAccount.propagateAccount(() -> {
+                                try {
+                                    return detached.runUpdate(entry, SummaryUpdate.Mode.UNLOCKED);
+                                } finally {
+                                    entry.runningBuild.set(null);
+                                }
+                            }),
+                            cache.getQueueThreads());
+            WorkLock.awaitCompletion(build.answer().copy(), cancellation);
+            return build.answer().join().orElse(null);
+        }
+        long remainingNanos = running.startNanos() + MAX_BUILD_WAIT.toNanos() - System.nanoTime();
+        WorkLock.awaitCompletion(
+                running.answer().handle((_, _) -> true).completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS),
+                cancellation);
+        if (!running.answer().isDone()) {
+            throw WharfException.createOverloaded(
+                    "the summary of this recurring query is still being built", BUILD_RETRY_DELAY);
+        }
+        throw new SummaryUpdate.ModeChangeException(SummaryUpdate.Mode.LOCKING);
     }
-    long remainingNanos = running.startNanos() + MAX_BUILD_WAIT.toNanos() - System.nanoTime();
-    WorkLock.awaitCompletion(running.answer().handle((_, _) -> true).completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS), cancellation);
-    if (!running.answer().isDone()) {
-        throw WharfException.createOverloaded("the summary of this recurring query is still being built", BUILD_RETRY_DELAY);
-    }
-    throw new SummaryUpdate.ModeChangeException(SummaryUpdate.Mode.LOCKING);
-}
 
-private Optional<SummaryUpdate.Answer> runUpdate(SummaryEntry entry, SummaryUpdate.Mode mode) {
-    try (SummaryUpdate update = new SummaryUpdate(this, entry, mode, true)) {
-        return Optional.ofNullable(tryAnswer(update, entry));
+    private Optional<SummaryUpdate.Answer> runUpdate(SummaryEntry entry, SummaryUpdate.Mode mode) {
+        try (SummaryUpdate update = new SummaryUpdate(this, entry, mode, true)) {
+            return Optional.ofNullable(tryAnswer(update, entry));
+        }
     }
-}
 
-private SummaryUpdate.@Nullable Answer tryAnswer(SummaryUpdate update, SummaryEntry entry) {
+    private SummaryUpdate.@Nullable Answer tryAnswer(SummaryUpdate update, SummaryEntry entry) {
         try {
             return update.answerQuery();
         } catch (WharfException | FallbackException failure) {

@@ -1,7 +1,7 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.common.Cancellation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.wharf.common.Cancellation;
 import io.wharf.executor.local.runtime.FallbackException;
 import io.wharf.executor.local.runtime.Rows;
 import io.wharf.executor.local.scan.KeyFilter;
@@ -30,8 +30,8 @@ final class SummaryUpdate implements AutoCloseable {
     private static final int MIN_LARGE_SCAN_COST = 2 * RowSummarizer.TASK_COST;
     private static final int MAX_UNSHARED_SCAN_COST = 500_000;
 
-/** A first build runs in the background from this multiple of the smallest scan that a summary replaces. */
-private static final int BACKGROUND_COST_FACTOR = 64;
+    /** A first build runs in the background from this multiple of the smallest scan that a summary replaces. */
+    private static final int BACKGROUND_COST_FACTOR = 64;
 
     /** Adding a bucket with more groups or distinct values takes about as long as the rest of a query. */
     private static final int MAX_ADDED_ENTRY_COUNT = 2048;
@@ -57,9 +57,9 @@ private static final int BACKGROUND_COST_FACTOR = 64;
         QUEUED,
         /** No difference needs a lock. */
         UNLOCKED,
-/** It is a first build that may outlast its query, and so runs on another thread. */
-BACKGROUND
-}
+        /** It is a first build that may outlast its query, and so runs on another thread. */
+        BACKGROUND
+    }
 
     /** The update must start again in {@code mode}. */
     static final class ModeChangeException extends RuntimeException {
@@ -329,11 +329,14 @@ BACKGROUND
             if (mode == Mode.QUEUED) {
                 throw new ModeChangeException(Mode.UNLOCKED);
             }
-            if (mode == Mode.LOCKING && closest == null && !holdsScanLock && Cancellation.findCurrent() != null
-    && cost >= (long) BACKGROUND_COST_FACTOR * request.cache().getMinDirectCost()) {
-throw new ModeChangeException(Mode.BACKGROUND);
-}
-if (!holdsScanLock) {
+            if (mode == Mode.LOCKING
+                    && closest == null
+                    && !holdsScanLock
+                    && Cancellation.findCurrent() != null
+                    && cost >= (long) BACKGROUND_COST_FACTOR * request.cache().getMinDirectCost()) {
+                throw new ModeChangeException(Mode.BACKGROUND);
+            }
+            if (!holdsScanLock) {
                 CompletableFuture<Void> release = entry.scanLock.tryAcquire();
                 if (release != null) {
                     throw new LockedException(release);

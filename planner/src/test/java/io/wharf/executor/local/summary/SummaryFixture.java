@@ -1,10 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.PreparedQuery;
-import io.wharf.executor.local.summary.RollupCache;
-import io.wharf.executor.local.summary.SummaryCache;
-import io.wharf.executor.local.summary.SummaryEntry;
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +9,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.FixedSession;
+import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.general.GeneralExecutor;
 import io.wharf.executor.general.GeneralExecutorSettings;
@@ -26,6 +22,7 @@ import io.wharf.executor.planner.PhysicalPlanner;
 import io.wharf.table.DatabaseSnapshot;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /** A {@link MutatingDatabase} with both executors. Every query is planned anew, as a statement with literals is. */
 final class SummaryFixture implements AutoCloseable {
@@ -114,14 +111,18 @@ final class SummaryFixture implements AutoCloseable {
     }
 
     /** Plans {@code sql} once, with advice on tables of any size, and returns the function that runs it. */
-BiFunction<DatabaseSnapshot, Cancellation, List<String>> prepareQuery(String sql) {
-local.getColumnCache().setMinAdvisedRowCount(1);
-PreparedQuery query = new PhysicalPlanner(local).prepareQuery(TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), database.getSnapshot()));
-return (snapshot, cancellation) -> cancellation.runWithCancellableWaits(() -> TestQueries.readRows(query,
- new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, cancellation), false));
-}
+    BiFunction<DatabaseSnapshot, Cancellation, List<String>> prepareQuery(String sql) {
+        local.getColumnCache().setMinAdvisedRowCount(1);
+        PreparedQuery query = new PhysicalPlanner(local)
+                .prepareQuery(
+                        TestQueries.bindQuery(new QueryGenerator.Query(sql, List.of(), false), database.getSnapshot()));
+        return (snapshot, cancellation) -> cancellation.runWithCancellableWaits(() -> TestQueries.readRows(
+                query,
+                new ExecutionContext(snapshot, List.of(), _ -> List.of(), FixedSession.NEW_YORK, cancellation),
+                false));
+    }
 
-/** Runs {@code sql} until its first check of the cancellation. */
+    /** Runs {@code sql} until its first check of the cancellation. */
     void abandonQuery(String sql) {
         DatabaseSnapshot snapshot = database.getSnapshot();
         ExecutionContext context = createContext(snapshot);

@@ -1,8 +1,5 @@
 package io.wharf.executor.local.summary;
 
-import io.wharf.executor.local.summary.SummaryCache;
-import io.wharf.executor.local.summary.UpdateQueue;
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -19,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -104,46 +102,49 @@ class SummaryOverloadTest {
     }
 
     @Test
-void buildsOnceInTheBackgroundAndRefusesOtherRunsWithAProjection(@TempDir Path directory) {
-    try (SummaryFixture fixture = new SummaryFixture(directory, 1, new SummaryCache.Settings(256 << 20, 0, 64))) {
-        fixture.getDatabase().insertFacts(60_000);
-        String sql = "SELECT flag, min(price), max(price) FROM facts WHERE created > '2000-01-01' GROUP BY 1";
-        BiFunction<DatabaseSnapshot, Cancellation, List<String>> query = fixture.prepareQuery(sql);
-        DatabaseSnapshot snapshot = fixture.getDatabase().getSnapshot();
-        List<String> expectedRows = query.apply(snapshot, new Cancellation());
-        assertThat(query.apply(snapshot, new Cancellation())).isEqualTo(expectedRows);
+    void buildsOnceInTheBackgroundAndRefusesOtherRunsWithAProjection(@TempDir Path directory) {
+        try (SummaryFixture fixture = new SummaryFixture(directory, 1, new SummaryCache.Settings(256 << 20, 0, 64))) {
+            fixture.getDatabase().insertFacts(60_000);
+            String sql = "SELECT flag, min(price), max(price) FROM facts WHERE created > '2000-01-01' GROUP BY 1";
+            BiFunction<DatabaseSnapshot, Cancellation, List<String>> query = fixture.prepareQuery(sql);
+            DatabaseSnapshot snapshot = fixture.getDatabase().getSnapshot();
+            List<String> expectedRows = query.apply(snapshot, new Cancellation());
+            assertThat(query.apply(snapshot, new Cancellation())).isEqualTo(expectedRows);
 
-        // The statement that starts the build is cancelled, and the build is blocked.
-        CompletableFuture<Boolean> release = new CompletableFuture<>();
-        Cancellation starter = new Cancellation();
-        WharfException timeout = new WharfException(SqlState.QUERY_CANCELED, "injected timeout");
-        DatabaseSnapshot slowSnapshot = Reflection.newProxy(DatabaseSnapshot.class, (_, method, arguments) -> {
-            if (Thread.currentThread().getName().startsWith("summary-queue-")) {
-                starter.cancel(timeout);
-                release.join();
+            // The statement that starts the build is cancelled, and the build is blocked.
+            CompletableFuture<Boolean> release = new CompletableFuture<>();
+            Cancellation starter = new Cancellation();
+            WharfException timeout = new WharfException(SqlState.QUERY_CANCELED, "injected timeout");
+            DatabaseSnapshot slowSnapshot = Reflection.newProxy(DatabaseSnapshot.class, (_, method, arguments) -> {
+                if (Thread.currentThread().getName().startsWith("summary-queue-")) {
+                    starter.cancel(timeout);
+                    release.join();
+                }
+                return method.invoke(snapshot, arguments);
+            });
+            try {
+                assertThatThrownBy(() -> query.apply(slowSnapshot, starter)).isSameAs(timeout);
+                assertThatThrownBy(() -> query.apply(snapshot, new Cancellation()))
+                        .isInstanceOfSatisfying(WharfException.class, refusal -> {
+                            assertThat(refusal.getSqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+                            assertThat(refusal.getHint())
+                                    .startsWith("retry_after_ms=2000. To avoid the scan: CREATE INDEX ON ")
+                                    .endsWith(
+                                            "USING projection (created) WITH (groups='flag', measures='count(*), min(price), max(price)')");
+                        });
+            } finally {
+                release.complete(true);
             }
-            return method.invoke(snapshot, arguments);
-        });
-        try {
-            assertThatThrownBy(() -> query.apply(slowSnapshot, starter)).isSameAs(timeout);
-            assertThatThrownBy(() -> query.apply(snapshot, new Cancellation()))
-                .isInstanceOfSatisfying(WharfException.class, refusal -> {
-                    assertThat(refusal.getSqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
-                    assertThat(refusal.getHint()).startsWith("retry_after_ms=2000. To avoid the scan: CREATE INDEX ON ")
-                        .endsWith("USING projection (created) WITH (groups='flag', measures='count(*), min(price), max(price)')");
-                });
-        } finally {
-            release.complete(true);
+            await().atMost(TIMEOUT)
+                    .until(() -> fixture.listEntries().getFirst().runningBuild.get() == null);
+            long builtRowCount = fixture.getStatistics().rowCount();
+            assertThat(query.apply(snapshot, new Cancellation())).isEqualTo(expectedRows);
+            assertThat(fixture.getStatistics().answerCount()).isEqualTo(1);
+            assertThat(fixture.getStatistics().rowCount()).isEqualTo(builtRowCount);
         }
-        await().atMost(TIMEOUT).until(() -> fixture.listEntries().getFirst().runningBuild.get() == null);
-        long builtRowCount = fixture.getStatistics().rowCount();
-        assertThat(query.apply(snapshot, new Cancellation())).isEqualTo(expectedRows);
-        assertThat(fixture.getStatistics().answerCount()).isEqualTo(1);
-        assertThat(fixture.getStatistics().rowCount()).isEqualTo(builtRowCount);
     }
-}
 
-private static void expectRefusal(Supplier<List<String>> query, Runnable resumeUpdate) {
+    private static void expectRefusal(Supplier<List<String>> query, Runnable resumeUpdate) {
         List<CompletableFuture<List<String>>> runs = new ArrayList<>();
         while (runs.size() < MAX_QUERY_COUNT && runs.stream().noneMatch(Future::isDone)) {
             runs.add(CompletableFuture.supplyAsync(
