@@ -37,3 +37,35 @@ Commit `e51cc93b`, with 20% updates. It began 8 minutes after the load. No answe
 - The inputs of merges stay for the retention of two minutes, so storage held up to 1.6 times the live bytes.
 
 After a kill of all 91 processes, without load, the first write committed 12.3 s after they were started again.
+
+## The second run: merged, with 80% updates and a `DELETE`
+
+The same cluster and load, at commit `f9dc21ac`. With each merge divided among the four maintenance nodes, the remaining 254 runs became one for each index in about 9 minutes.
+All four were 85% busy, and sent 150 to 350 MB/s. No answer of 808,284 was wrong.
+
+| Phase | Took | Limit | The machines | What it waited for |
+|---|---|---|---|---|
+| `MERGE` of 500,000 rows | 33.6 s; its tasks ended after 7 s | About 1 s | The coordinator used two cores | 106 catch-ups of 97 ms, each with 47 ms of encoding, and 9 commits that came too late |
+| `DELETE` of the oldest 2.96 billion rows | 33.4 s | 5 s for the 2.9 GB that it fetched | One node, 38% idle | The time column of the files on the boundary and of those with late rows |
+| `MERGE` of 490 million rows, without load | **Failed after 318 s** with a full disk | About 50 s: 150 GB of replicas and 90 GB of reads, on eight links | 60% user, 25% kernel | Parts ran as whole joins in DuckDB, and spilled over 10 GB on a node. One node had 32 to 44% steal, and withdrew |
+
+| Request | Median | p99 | The machines |
+|---|---|---|---|
+| Dashboard query | 9 ms | 42 ms, and 32 ms during the `DELETE` | 45 to 65% idle. A dependent read from storage takes about 8 ms |
+| The same, always busy, after the `DELETE` | 122 ms | 492 ms at 14,200 queries/s; 4% were refused | 64% user, 21% kernel. A query queued again for each of its dependent reads |
+| Upsert | 110 to 130 ms | 490 to 560 ms; no longer tens of seconds | 56 to 67% idle |
+
+An upsert's mean times, in ms, on the owner and on the other ingest node: reading its rows 15 and 31, the queue of the shared commit 29 and 83, the reservation 43 and 44, its run 3 and 16,
+and the commit 12 and 15. The two nodes take turns on the hot keys, so a cycle costs both nodes' runs and commits.
+
+## The third run: faults
+
+The same build, with 20% updates and no scans. No answer of 422,583 was wrong, and the table reconciled exactly. An answer fetched 19 KB, without the heavy ones, and an upserted row 1.5 KB.
+From the start of the `MERGE`, which took 7.9 s, ingest had a p99 of 128 ms and the dashboards of 38 ms.
+
+| Fault | Ingest p99 in its 10 s; in the next, ms | Dashboards, ms | |
+|---|---|---|---|
+| None | 78 to 132 | 20 to 35 | |
+| `kill -9` of the owner | 1,081; 91 | 45 | 16 requests lost their connection |
+| 64 busy loops on the owner's machine, for 20 s | 434; 99 | 26 | It gave up its lease after 3 s |
+| A storage node destroyed | 101; 120 | 29 | |
