@@ -61,6 +61,9 @@ public final class TableStorage implements AutoCloseable {
     /** Pages and slots of a few KiB would each take a system call. */
     private static final int FILE_BUFFER_BYTES = 1 << 16;
 
+    /** The checkpoint of 2 million files has over 20,000 objects, whose round trips would otherwise bound its load. */
+    private static final int CHECKPOINT_READER_COUNT = 32;
+
     private static final int WRITE_PROBE_BYTES = 32 << 20;
 
     /** A copy of fewer columns costs the writer less than their inheritance costs readers. See journal/partial-rows.md. */
@@ -113,6 +116,7 @@ public final class TableStorage implements AutoCloseable {
     private final StoredSetCache storedSetCache;
     private final MappedIndexes mappedIndexes;
     private final WorkerPool indexReaders = new WorkerPool("index-reader", 2 * MAX_CONCURRENT_INDEX_READS);
+    private final WorkerPool checkpointReaders = new WorkerPool("checkpoint-reader", CHECKPOINT_READER_COUNT);
     private final ReadAdmission lookupAdmission = new ReadAdmission("keys and rows that are not cached");
     private final DataFileCache fileCache;
     private final KeyCache keyCache = new KeyCache();
@@ -278,6 +282,7 @@ public final class TableStorage implements AutoCloseable {
         projectionWorkers.close();
         transferWorkers.close();
         indexReaders.close();
+        checkpointReaders.close();
         keyFilterWorker.close();
         blockCache.close();
     }
@@ -323,6 +328,10 @@ public final class TableStorage implements AutoCloseable {
 
     public ReadAdmission getLookupAdmission() {
         return lookupAdmission;
+    }
+
+    public WorkerPool getCheckpointReaders() {
+        return checkpointReaders;
     }
 
     public WorkerPool getIndexReaders() {

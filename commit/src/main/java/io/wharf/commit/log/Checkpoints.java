@@ -1,5 +1,6 @@
 package io.wharf.commit.log;
 
+import io.wharf.table.WorkerPool;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.CheckpointManifest;
 import io.wharf.commit.proto.RootPiece;
@@ -89,20 +90,20 @@ public final class Checkpoints {
         if (root.checkpointVersion() == 0 || root.dropped()) {
             return Optional.empty();
         }
-        CheckpointManifest manifest = readManifest(log, root);
+        CheckpointManifest manifest = readManifest(log, root, null);
         return Optional.of(new Published(
                 root.checkpointKey(), Checkpoint.fromRoot(parseState(manifest)), manifest.getStatePiecesList()));
     }
 
     /** Returns the chunks and the root pieces of the checkpoint that {@code root} names. */
     public static List<ObjectReference> listChunks(ManifestLog log, LogRoot root) {
-        return root.checkpointVersion() == 0 ? List.of() : listChunks(readManifest(log, root));
+        return root.checkpointVersion() == 0 ? List.of() : listChunks(readManifest(log, root, null));
     }
 
     /** The same for the checkpoint at {@code key}; none if it has been deleted. If it lacks a piece of its root, only the pieces are known. */
     public static List<ObjectReference> listChunks(ManifestLog log, String key) {
         return findStoredManifest(log, key)
-                .map(stored -> listChunks(addState(log, stored).orElse(stored)))
+                .map(stored -> listChunks(addState(log, stored, null).orElse(stored)))
                 .orElse(List.of());
     }
 
@@ -113,12 +114,12 @@ public final class Checkpoints {
     }
 
     static LogHead readCheckpoint(ManifestLog log, LogRoot root, TableStorage tableStorage, LoadBudget budget) {
-        return loadHead(log, readManifest(log, root), tableStorage, budget);
+        return loadHead(log, readManifest(log, root, tableStorage.getCheckpointReaders()), tableStorage, budget);
     }
 
     static Optional<LogHead> findCheckpoint(ManifestLog log, String key, TableStorage tableStorage) {
         try (PastVersionBudget budget = new PastVersionBudget()) {
-            return findManifest(log, key).map(manifest -> loadHead(log, manifest, tableStorage, budget));
+            return findManifest(log, key, tableStorage.getCheckpointReaders()).map(manifest -> loadHead(log, manifest, tableStorage, budget));
         }
     }
 
@@ -143,22 +144,22 @@ public final class Checkpoints {
                 manifest.getLastSharingVersion());
     }
 
-    private static CheckpointManifest readManifest(ManifestLog log, LogRoot root) {
+    private static CheckpointManifest readManifest(ManifestLog log, LogRoot root, @Nullable WorkerPool readers) {
         String key = root.checkpointKey();
-        return findManifest(log, key)
+        return findManifest(log, key, readers)
                 .orElseThrow(
                         () -> new WharfException(SqlState.DATA_CORRUPTED, "checkpoint %s is missing".formatted(key)));
     }
 
     /** Returns the manifest with its whole state, or empty if it or one of its pieces has been deleted. */
-    private static Optional<CheckpointManifest> findManifest(ManifestLog log, String key) {
-        return findStoredManifest(log, key).flatMap(stored -> addState(log, stored));
+    private static Optional<CheckpointManifest> findManifest(ManifestLog log, String key, @Nullable WorkerPool readers) {
+        return findStoredManifest(log, key).flatMap(stored -> addState(log, stored, readers));
     }
 
-    private static Optional<CheckpointManifest> addState(ManifestLog log, CheckpointManifest stored) {
+    private static Optional<CheckpointManifest> addState(ManifestLog log, CheckpointManifest stored, @Nullable WorkerPool readers) {
         return stored.getStatePiecesCount() == 0
                 ? Optional.of(stored)
-                : RootPieces.findRoot(log.getStore(), stored.getStatePiecesList())
+                : RootPieces.findRoot(log.getStore(), stored.getStatePiecesList(), readers)
                         .map(state -> stored.toBuilder().setState(state).build());
     }
 

@@ -1,5 +1,9 @@
 package io.wharf.commit.log;
 
+import java.util.function.Function;
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import io.wharf.table.WorkerPool;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.RootPiece;
@@ -68,21 +72,20 @@ final class RootPieces {
         return Messages.parseMessage(ObjectReference.parser(), piece.getObject());
     }
 
-    /** Returns the root, or empty if one of {@code pieces} has been deleted. */
-    static Optional<ByteString> findRoot(ObjectStore store, List<RootPiece> pieces) {
-        List<ByteString> contents = new ArrayList<>();
-        for (RootPiece piece : pieces) {
-            ObjectReference object = getObject(piece);
-            Optional<ByteString> content = store.getObject(object.getKey()).map(stored -> stored.content());
-            if (content.isEmpty()) {
-                return Optional.empty();
-            } else if (!ObjectTransfers.describeBytes(object.getKey(), content.get())
-                    .equals(object)) {
-                throw new WharfException(
-                        SqlState.DATA_CORRUPTED, "checkpoint piece %s has a wrong checksum".formatted(object.getKey()));
-            }
-            contents.add(content.get());
+    /** Returns the root, or empty if one of {@code pieces} has been deleted. Without {@code readers}, it reads them in turn. */
+    static Optional<ByteString> findRoot(ObjectStore store, List<RootPiece> pieces, @Nullable WorkerPool readers) {
+        Function<RootPiece, Optional<ByteString>> read = piece -> findContent(store, getObject(piece));
+        List<Optional<ByteString>> contents = readers == null ? pieces.stream().map(read).toList() : readers.mapInParallel(pieces, read);
+        return contents.contains(Optional.<ByteString>empty())
+                ? Optional.empty()
+                : Optional.of(ByteString.copyFrom(Lists.transform(contents, Optional::orElseThrow)));
+    }
+
+    private static Optional<ByteString> findContent(ObjectStore store, ObjectReference object) {
+        Optional<ByteString> content = store.getObject(object.getKey()).map(ObjectStore.StoredObject::content);
+        if (content.isPresent() && !ObjectTransfers.describeBytes(object.getKey(), content.get()).equals(object)) {
+            throw new WharfException(SqlState.DATA_CORRUPTED, "checkpoint piece %s has a wrong checksum".formatted(object.getKey()));
         }
-        return Optional.of(ByteString.copyFrom(contents));
+        return content;
     }
 }

@@ -234,7 +234,7 @@ public final class Checkpoint {
         TableCounters counters = relation.getCounters();
         TableState table = TableState.createEmpty(definition)
                 .withCounters(TableState.decodeCounters(counters), counters.getChangeCount());
-        List<List<TableSegment>> chunks = storage.getTransferWorkers()
+        List<List<TableSegment>> chunks = storage.getCheckpointReaders()
                 .mapInParallel(
                         relation.getChunksList(),
                         object -> storage.getCheckpointMemory()
@@ -242,7 +242,7 @@ public final class Checkpoint {
                                         TableChunks.COPY_COUNT * object.getSizeBytes(),
                                         () -> downloadChunk(storage, table, object, budget, chargedPages)));
         Function<List<ObjectReference>, List<CheckpointChunk>> readChunks =
-                objects -> storage.getTransferWorkers().mapInParallel(objects, object -> readChunk(storage, object));
+                objects -> storage.getCheckpointReaders().mapInParallel(objects, object -> readChunk(storage, object));
         List<IndexRecord> indexes = relation.getIndexesList().stream()
                 .map(index -> IndexChunks.readIndex(index, readChunks))
                 .toList();
