@@ -162,14 +162,6 @@ class MetadataBenchmark {
         measureCpu("idle, " + label, () -> LockSupport.parkNanos(PHASE_DURATION.toNanos()));
         Set<String> oldChunkKeys = listCheckpointObjects().keySet();
         measureCpu("commits, " + label, () -> measureCommits(label));
-        Map<String, Long> newChunks = Maps.filterKeys(listCheckpointObjects(), key -> !oldChunkKeys.contains(key));
-        System.out.printf(
-                "checkpoints, %s: %d, with %d kB%n",
-                label,
-                newChunks.keySet().stream()
-                        .filter(key -> key.endsWith(".manifest"))
-                        .count(),
-                newChunks.values().stream().mapToLong(size -> size).sum() >> 10);
         Map<String, String> queries = new LinkedHashMap<>();
         queries.put("lookup", "SELECT count(status) FROM shipments WHERE id = %1$d");
         queries.put("range of a bigint", "SELECT count(*) FROM shipments WHERE booked_at BETWEEN %1$d AND %1$d");
@@ -191,6 +183,14 @@ class MetadataBenchmark {
                 () -> executeSql(
                         OWNER,
                         "MERGE INTO shipments USING changes ON shipments.id = changes.id WHEN MATCHED THEN UPDATE SET weight = 1"));
+        Map<String, Long> newChunks = Maps.filterKeys(listCheckpointObjects(), key -> !oldChunkKeys.contains(key));
+        System.out.printf(
+                "checkpoints, %s: %d, with %d kB%n",
+                label,
+                newChunks.keySet().stream()
+                        .filter(key -> key.endsWith(".manifest"))
+                        .count(),
+                newChunks.values().stream().mapToLong(size -> size).sum() >> 10);
     }
 
     /** Returns the size of each object of the checkpoints, by key. */

@@ -181,7 +181,7 @@ final class SyntheticFiles {
             }
             write.getSourceCountersBuilder().setNextBulkRowId(nextRowId);
             TableState state = snapshot.getState().getTableState(table.id());
-            SyntheticRuns.describeWrite(state, write, nextRowId);
+            SyntheticRuns.describeWrite(state, write, keyPrefix, nextRowId);
             database.commitMaintenance(changes.build());
             SyntheticRuns.commitParts(database, state, keyPrefix, firstIndex, endIndex);
         }

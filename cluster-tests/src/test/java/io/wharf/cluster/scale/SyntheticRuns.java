@@ -61,14 +61,14 @@ final class SyntheticRuns {
     private SyntheticRuns() {}
 
     /** Declares that the runs have the files of {@code write}, whose ids end at {@code endRowId}. */
-    static void describeWrite(TableState table, TableWrite.Builder write, long endRowId) {
+    static void describeWrite(TableState table, TableWrite.Builder write, String keyPrefix, long endRowId) {
         IndexLayout index = getIndex(table).layout();
         IndexRecord.Builder content = write.addSourceIndexesBuilder()
                 .setLayoutId(index.getId())
                 .setEvaluatorVersion(index.getEvaluatorVersion())
                 .addAllCoveredIdBounds(List.of(table.getCounters().nextBulkId(), endRowId));
         if (findRun(table).isEmpty()) {
-            content.addRunsBuilder().setId(RUN_ID).addParts(describeIndexPart("", -1));
+            content.addRunsBuilder().setId(RUN_ID).addParts(describeIndexPart(keyPrefix, -1));
         }
         List<ProjectionLayout> layouts = table.getProjections().listLayouts();
         ProjectionDelta.Builder delta = write.getProjectionDeltaBuilder()
@@ -83,7 +83,7 @@ final class SyntheticRuns {
                 .setLayoutId(layout.getId())
                 .addRunsBuilder()
                 .setId(DELTA_RUN_ID)
-                .addParts(describeProjectionPart("", 0)));
+                .addParts(describeProjectionPart(keyPrefix, 0)));
     }
 
     /** Appends the parts of the files from {@code firstIndex} to {@code endIndex - 1}, as merge steps. */
