@@ -35,7 +35,8 @@ class SilentCacheDamageTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
-        cluster = TestCluster.start(directory, "ingest");
+        // In a column cache of this size, each large structure has a file of its own, which damageFiles cannot miss.
+        cluster = TestCluster.startConfigured(directory, "[compute]\ncolumn_cache_mb = 1024\n", "ingest");
     }
 
     @AfterAll

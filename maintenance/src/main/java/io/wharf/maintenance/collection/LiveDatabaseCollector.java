@@ -177,6 +177,10 @@ final class LiveDatabaseCollector implements Collector {
             backdateMarks(root);
         }
         deleteDeadObjects(root.floorVersion(), pins);
+        if (referencedObjects.hasUnknownReleases()) {
+            referencedObjects.clearUnknownReleases();
+            nextFullListingNanos = ticker.read();
+        }
         boolean listsAll = ticker.read() - nextFullListingNanos >= 0
                 || (hasOmittedKeys && deadVersionsByKey.size() <= maxKeyCount.getAsInt() / 2);
         boolean relistsKeys = listsAll && hasOmittedKeys;
@@ -196,6 +200,7 @@ final class LiveDatabaseCollector implements Collector {
         }
         if (!hasUndecidedUploads
                 && !hasOmittedKeys
+                && !referencedObjects.hasUnknownReleases()
                 && deadVersionsByKey.isEmpty()
                 && publishedKeys.isEmpty()
                 && root.floorVersion() >= horizonVersion) {

@@ -1,16 +1,18 @@
 package io.wharf.maintenance.collection;
 
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import io.wharf.table.checkpoint.TableImages;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DatabaseState;
-import io.wharf.table.state.PackedKey;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.lang.ref.SoftReference;
 import java.util.HashSet;
 import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -18,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys of the data objects that one state of a database refers to. An update takes time in what has changed. */
 final class ReferencedObjects {
-    private final Object2IntOpenHashMap<PackedKey> referenceCounts = new Object2IntOpenHashMap<>();
+    /** By the fingerprint of a key, which takes a tenth of its heap. A collision only keeps an object while the other is referenced. */
+    private final Long2IntOpenHashMap referenceCounts = new Long2IntOpenHashMap();
+
+    private boolean hasUnknownReleases;
 
     /** The keys that an earlier state referred to and a later one did not. */
     private final Set<String> releasedKeys = new HashSet<>();
@@ -44,11 +49,7 @@ final class ReferencedObjects {
             referenceCounts.replaceAll((_, _) -> 0);
             newState.visitObjects(object -> addReference(object.getKey()));
             newKeysByImage.values().forEach(keys -> keys.forEach(this::addReference));
-            referenceCounts.object2IntEntrySet().stream()
-                    .filter(entry -> entry.getIntValue() == 0)
-                    .map(entry -> entry.getKey().formatKey())
-                    .toList()
-                    .forEach(this::removeReference);
+            hasUnknownReleases |= referenceCounts.values().removeIf((int count) -> count == 0);
         } else {
             MapDifference<ObjectReference, List<String>> images = Maps.difference(keysByImage, newKeysByImage);
             newState.visitObjectsChangedFrom(state, object -> addReference(object.getKey()));
@@ -63,20 +64,33 @@ final class ReferencedObjects {
     }
 
     private void addReference(String key) {
-        referenceCounts.addTo(PackedKey.packKey(key), 1);
+        referenceCounts.addTo(hashKey(key), 1);
     }
 
     private void removeReference(String key) {
-        PackedKey packed = PackedKey.packKey(key);
-        if (referenceCounts.addTo(packed, -1) <= 1) {
-            referenceCounts.removeInt(packed);
+        long hash = hashKey(key);
+        if (referenceCounts.addTo(hash, -1) <= 1) {
+            referenceCounts.remove(hash);
             releasedKeys.add(key);
         }
     }
 
+    private static long hashKey(String key) {
+        return Hashing.farmHashFingerprint64().hashString(key, StandardCharsets.UTF_8).asLong();
+    }
+
+    /** Returns whether keys were released while the last state was lost, which only a full listing finds. */
+    boolean hasUnknownReleases() {
+        return hasUnknownReleases;
+    }
+
+    void clearUnknownReleases() {
+        hasUnknownReleases = false;
+    }
+
     /** Returns whether the state of the last update refers to {@code key}. */
     boolean containsKey(String key) {
-        return referenceCounts.containsKey(PackedKey.packKey(key));
+        return referenceCounts.containsKey(hashKey(key));
     }
 
     /** Makes {@code unmarkedKeys} candidates of the next update. */

@@ -1,5 +1,6 @@
 package io.wharf.table.checkpoint;
 
+import io.wharf.table.index.TableIndexes;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -256,7 +257,9 @@ public final class Checkpoint {
             tree = RecentDeleteChunks.applyChunk(tree, chunk);
             budget.addBytes(tree.getMetadataBytes() - oldBytes);
         }
-        return table.withIndexes(table.getIndexes().addContent(indexes, 0))
+        TableIndexes tableIndexes = table.getIndexes().addContent(indexes, 0);
+        budget.addBytes(tableIndexes.computeHeapBytes());
+        return table.withIndexes(tableIndexes)
                 .withProjections(projections)
                 .withTree(tree);
     }
@@ -285,23 +288,16 @@ public final class Checkpoint {
         Stream<TableSegment> segments = chunk.getFileShapesCount() > 0
                 ? PackedFiles.decodeChunk(storage, table, chunk)
                 : chunk.getSegmentsList().stream().map(stored -> SegmentEncoding.decodeSegment(storage, table, stored));
-        return segments.map(segment -> chargeSegment(storage, table.getDefinition(), segment, budget, chargedPages))
+        List<TableSegment> decoded = segments.map(segment -> segment.getMemoryBytes() > 0 && budget.spillsRows(segment.getTailHeapBytes())
+                        ? segment.spillRows(storage, table.getDefinition(), MemoryChunk.MIN_SPILLED_BYTES)
+                        : segment)
                 .toList();
-    }
-
-    private static TableSegment chargeSegment(
-            TableStorage storage,
-            TableDefinition table,
-            TableSegment decoded,
-            LoadBudget budget,
-            Set<SharedPages> chargedPages) {
-        TableSegment segment = decoded.getMemoryBytes() > 0 && budget.spillsRows(decoded.getTailHeapBytes())
-                ? decoded.spillRows(storage, table, MemoryChunk.MIN_SPILLED_BYTES)
-                : decoded;
-        SharedPages pages = segment.getMask().findSharedPages();
-        budget.addBytes(segment.getTailHeapBytes()
-                + segment.getMetadataBytes()
-                + (pages != null && chargedPages.add(pages) ? pages.heapBytes : 0));
-        return segment;
+        long heapBytes = 0;
+        for (TableSegment segment : decoded) {
+            SharedPages pages = segment.getMask().findSharedPages();
+            heapBytes += segment.getTailHeapBytes() + segment.getMetadataBytes() + (pages != null && chargedPages.add(pages) ? pages.heapBytes : 0);
+        }
+        budget.addBytes(heapBytes);
+        return decoded;
     }
 }

@@ -39,14 +39,14 @@ public final class PageLoads {
         List<Request> batch = new ArrayList<>(requests);
         requests.clear();
         requestedBytes = 0;
-        StoredSetCache cache = batch.getFirst().decoded.set.cache;
+        StoredSetCache cache = batch.getFirst().decoded.set.getCache();
         List<ByteBuffer> contents =
                 cache.readPages(batch.stream().map(Request::getAddress).toList());
         for (int index = 0; index < batch.size(); index++) {
             DecodedSet decoded = batch.get(index).decoded;
             int pageIndex = batch.get(index).pageIndex;
             if (decoded.pages[pageIndex] == null) {
-                decoded.set.cache.addBytes(decoded, decoded.set.decodePage(decoded, pageIndex, contents.get(index)));
+                decoded.set.getCache().addBytes(decoded, decoded.set.decodePage(decoded, pageIndex, contents.get(index)));
             }
         }
     }

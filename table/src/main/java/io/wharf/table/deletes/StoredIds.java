@@ -96,7 +96,7 @@ public final class StoredIds extends StoredSet implements RowIds {
     @Override
     public StoredIds shiftByWords(long wordCount) {
         return new StoredIds(
-                cache,
+                getCache(),
                 encodeRecord().toBuilder()
                         .setFirstValue(firstValue + wordCount * Long.SIZE)
                         .build());

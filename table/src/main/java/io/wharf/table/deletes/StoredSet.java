@@ -10,17 +10,18 @@ import java.nio.ByteBuffer;
 
 /** The handle of a non-empty set in storage, whose pages are read on demand. Equal handles share their decoded pages. Thread-safe. */
 public abstract sealed class StoredSet permits StoredPositions, StoredIds {
-    /** The handle, its directory's header, and a share of its object's reference. */
-    private static final long HANDLE_BYTES = 160;
+    /** The handle, its directory's header, the layer that has it, and a share of its container. */
+    private static final long HANDLE_BYTES = 128;
 
-    private static final Interner<ObjectReference> OBJECTS = Interners.newWeakInterner();
+    private static final Interner<Container> CONTAINERS = Interners.newWeakInterner();
 
-    final StoredSetCache cache;
+    /** What the sets of one object share. */
+    private record Container(StoredSetCache cache, ObjectReference object, int checksumSeed) {}
+
     final long firstValue;
     final long endValue;
 
-    private final ObjectReference object;
-    private final int checksumSeed;
+    private final Container container;
     private final long offset;
     private final int size;
     private final byte[] directory;
@@ -29,9 +30,7 @@ public abstract sealed class StoredSet permits StoredPositions, StoredIds {
     private StoredSetCache.Slot slot = StoredSetCache.Slot.EVICTED;
 
     StoredSet(StoredSetCache cache, StoredSetRecord record) {
-        this.cache = cache;
-        object = OBJECTS.intern(record.getObject());
-        checksumSeed = record.getChecksumSeed();
+        container = CONTAINERS.intern(new Container(cache, record.getObject(), record.getChecksumSeed()));
         offset = record.getOffset();
         firstValue = record.getFirstValue();
         endValue = firstValue + record.getSpan();
@@ -41,8 +40,8 @@ public abstract sealed class StoredSet permits StoredPositions, StoredIds {
 
     public final StoredSetRecord encodeRecord() {
         return StoredSetRecord.newBuilder()
-                .setObject(object)
-                .setChecksumSeed(checksumSeed)
+                .setObject(container.object)
+                .setChecksumSeed(container.checksumSeed)
                 .setOffset(offset)
                 .setFirstValue(firstValue)
                 .setSpan(endValue - firstValue)
@@ -52,7 +51,11 @@ public abstract sealed class StoredSet permits StoredPositions, StoredIds {
     }
 
     public final ObjectReference getObject() {
-        return object;
+        return container.object;
+    }
+
+    final StoredSetCache getCache() {
+        return container.cache;
     }
 
     public final long getOffset() {
@@ -83,19 +86,19 @@ public abstract sealed class StoredSet permits StoredPositions, StoredIds {
         return other instanceof StoredSet set
                 && offset == set.offset
                 && firstValue == set.firstValue
-                && object.getKey().equals(set.object.getKey());
+                && getObject().getKey().equals(set.getObject().getKey());
     }
 
     @Override
     public final int hashCode() {
-        return 31 * object.getKey().hashCode() + Long.hashCode(offset);
+        return 31 * getObject().getKey().hashCode() + Long.hashCode(offset);
     }
 
     /** Returns the entry of the cache, which may have no pages yet. It reads nothing. */
     final DecodedSet openSet() {
         DecodedSet decoded = slot.findSet();
         if (decoded == null) {
-            decoded = cache.openSet(this);
+            decoded = getCache().openSet(this);
             slot = decoded.slot;
         }
         return decoded;
@@ -107,7 +110,7 @@ public abstract sealed class StoredSet permits StoredPositions, StoredIds {
 
     final PageAddress getAddress(PageDirectory pages, int pageIndex) {
         int start = pages.getOffset(pageIndex);
-        return new PageAddress(object, checksumSeed, offset + start, pages.getOffset(pageIndex + 1) - start);
+        return new PageAddress(container.object, container.checksumSeed, offset + start, pages.getOffset(pageIndex + 1) - start);
     }
 
     /** Returns the length of {@link DecodedSet#bitmapPages}. */

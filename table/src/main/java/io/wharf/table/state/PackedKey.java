@@ -11,11 +11,10 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** An object key as a pattern, which many keys share, with its version and UUID. A key of another form is all prefix, with a negative version. */
-public record PackedKey(KeyPattern pattern, long version, long uuidHigh, long uuidLow) {
+record PackedKey(KeyPattern pattern, long version, long uuidHigh, long uuidLow) {
     private static final int UUID_LENGTH = 36;
-    private static final Interner<KeyPattern> PATTERNS = Interners.newWeakInterner();
 
-    public static PackedKey packKey(String key) {
+    static PackedKey packKey(String key) {
         PackedKey parsed = tryParseKey(key);
         return parsed != null && parsed.formatKey().equals(key)
                 ? parsed
@@ -39,7 +38,7 @@ public record PackedKey(KeyPattern pattern, long version, long uuidHigh, long uu
                 .setSuffix(key.substring(uuidStart + UUID_LENGTH))
                 .build();
         return new PackedKey(
-                PATTERNS.intern(pattern),
+                pattern,
                 UploadScope.findKeyVersion(key).orElse(-1),
                 uuid.getMostSignificantBits(),
                 uuid.getLeastSignificantBits());
@@ -62,7 +61,7 @@ public record PackedKey(KeyPattern pattern, long version, long uuidHigh, long uu
         return version >= 0;
     }
 
-    public String formatKey() {
+    String formatKey() {
         return version < 0
                 ? pattern.getPrefix()
                 : pattern.getPrefix() + Strings.padStart(Long.toString(version), UploadScope.VERSION_DIGITS, '0') + "-"

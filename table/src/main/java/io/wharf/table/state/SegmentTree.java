@@ -238,7 +238,7 @@ public final class SegmentTree {
     public List<TableSegment> listPartialSegments() {
         List<TableSegment> segments = new ArrayList<>();
         collectSegments(root, 0, Long.MAX_VALUE, node -> node.hasPartialRows, segments);
-        segments.removeIf(segment -> !segment.asSegment().data().isPartial());
+        segments.removeIf(segment -> !segment.getRows().asSegmentData().isPartial());
         return segments;
     }
 
@@ -589,7 +589,7 @@ public final class SegmentTree {
             this.left = left;
             this.right = right;
             size = getSize(left) + 1 + getSize(right);
-            hasPartialRows = segment.asSegment().data().isPartial()
+            hasPartialRows = segment.getRows().asSegmentData().isPartial()
                     || (left != null && left.hasPartialRows)
                     || (right != null && right.hasPartialRows);
             hasStoredSets = segment.hasStoredSets()

@@ -21,19 +21,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows and the deletion mask of a {@link Segment}, with operations on row ids. Immutable; compared by identity. */
 public final class TableSegment {
-    /** This object, its {@link Segment}, its tree node with a key range, and its mask without the positions. */
-    private static final long BYTES_PER_FILE = 330;
+    /** This object, its tree node with a key range, and its mask without the positions. */
+    private static final long BYTES_PER_FILE = 300;
 
     private final SegmentRows rows;
     private final PagedMask mask;
-    private final Segment segment;
     private final long firstRowId;
     private final int rowCount;
 
     public TableSegment(SegmentRows rows, PagedMask mask) {
         this.rows = rows;
         this.mask = mask;
-        this.segment = new Segment(rows.asSegmentData(), mask);
         this.firstRowId = rows.getRowIds().getFirstId();
         this.rowCount = rows.getRowIds().size();
     }
@@ -51,7 +49,7 @@ public final class TableSegment {
     }
 
     public Segment asSegment() {
-        return segment;
+        return new Segment(rows.asSegmentData(), mask);
     }
 
     public long getFirstRowId() {
