@@ -1,5 +1,6 @@
 package io.wharf.executor.distributed;
 
+import java.util.stream.Collectors;
 import io.wharf.data.TableDefinition;
 import io.wharf.optimizer.pruning.FilePruner;
 import io.wharf.optimizer.pruning.ScanConditions;
@@ -40,9 +41,13 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
 
     /** Returns {@code plan} with all segments that pruning leaves. */
     Part createPart(Plan plan) {
+        return createPart(plan, PlanFragments.listScans(plan));
+    }
+
+    private Part createPart(Plan plan, List<Plan.TableScan> scans) {
         Map<TableDefinition, Set<Segment>> selected = new HashMap<>();
         ScanConditions conditions = new ScanConditions(plan);
-        for (Plan.TableScan scan : PlanFragments.listScans(plan)) {
+        for (Plan.TableScan scan : scans) {
             selected.computeIfAbsent(scan.table(), _ -> new LinkedHashSet<>())
                     .addAll(FilePruner.selectSegments(
                             scan,
@@ -57,7 +62,16 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
 
     /** Returns the rows that the scans and integer series of {@code plan} read. */
     long countRows(Plan plan) {
-        return createPart(plan).countTableRows()
+        ScanConditions conditions = new ScanConditions(plan);
+        List<Plan.TableScan> scans = new ArrayList<>(PlanFragments.listScans(plan));
+        // Even the smallest MERGE has such a scan of its target, whose files need not be listed.
+        Set<TableDefinition> wholeTables = scans.stream()
+                .filter(scan -> conditions.getCondition(scan).equals(Expressions.TRUE))
+                .map(Plan.TableScan::table)
+                .collect(Collectors.toSet());
+        scans.removeIf(scan -> wholeTables.contains(scan.table()));
+        return createPart(plan, scans).countTableRows()
+                + wholeTables.stream().mapToLong(table -> snapshot.getTable(table.id()).getRowCount()).sum()
                 + PlanFragments.listNodes(plan).stream()
                         .mapToLong(PartPlanner::countSeriesRows)
                         .sum();
