@@ -1,6 +1,5 @@
 package io.wharf.commit.log;
 
-import io.wharf.table.WorkerPool;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.CheckpointManifest;
 import io.wharf.commit.proto.RootPiece;
@@ -8,6 +7,7 @@ import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.table.TableStorage;
+import io.wharf.table.WorkerPool;
 import io.wharf.table.checkpoint.Checkpoint;
 import io.wharf.table.checkpoint.LoadBudget;
 import io.wharf.table.proto.ObjectReference;
@@ -119,7 +119,8 @@ public final class Checkpoints {
 
     static Optional<LogHead> findCheckpoint(ManifestLog log, String key, TableStorage tableStorage) {
         try (PastVersionBudget budget = new PastVersionBudget()) {
-            return findManifest(log, key, tableStorage.getCheckpointReaders()).map(manifest -> loadHead(log, manifest, tableStorage, budget));
+            return findManifest(log, key, tableStorage.getCheckpointReaders())
+                    .map(manifest -> loadHead(log, manifest, tableStorage, budget));
         }
     }
 
@@ -152,11 +153,13 @@ public final class Checkpoints {
     }
 
     /** Returns the manifest with its whole state, or empty if it or one of its pieces has been deleted. */
-    private static Optional<CheckpointManifest> findManifest(ManifestLog log, String key, @Nullable WorkerPool readers) {
+    private static Optional<CheckpointManifest> findManifest(
+            ManifestLog log, String key, @Nullable WorkerPool readers) {
         return findStoredManifest(log, key).flatMap(stored -> addState(log, stored, readers));
     }
 
-    private static Optional<CheckpointManifest> addState(ManifestLog log, CheckpointManifest stored, @Nullable WorkerPool readers) {
+    private static Optional<CheckpointManifest> addState(
+            ManifestLog log, CheckpointManifest stored, @Nullable WorkerPool readers) {
         return stored.getStatePiecesCount() == 0
                 ? Optional.of(stored)
                 : RootPieces.findRoot(log.getStore(), stored.getStatePiecesList(), readers)

@@ -1,15 +1,13 @@
 package io.wharf.commit.log;
 
-import java.util.function.Function;
 import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import io.wharf.table.WorkerPool;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.wharf.commit.proto.RootPiece;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.store.ObjectStore;
+import io.wharf.table.WorkerPool;
 import io.wharf.table.cache.ObjectTransfers;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.write.UploadScope;
@@ -20,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a large checkpoint root, which lists all chunks, as pieces. Their boundaries depend only on the 64 bytes before them, so a later
@@ -75,7 +75,8 @@ final class RootPieces {
     /** Returns the root, or empty if one of {@code pieces} has been deleted. Without {@code readers}, it reads them in turn. */
     static Optional<ByteString> findRoot(ObjectStore store, List<RootPiece> pieces, @Nullable WorkerPool readers) {
         Function<RootPiece, Optional<ByteString>> read = piece -> findContent(store, getObject(piece));
-        List<Optional<ByteString>> contents = readers == null ? pieces.stream().map(read).toList() : readers.mapInParallel(pieces, read);
+        List<Optional<ByteString>> contents =
+                readers == null ? pieces.stream().map(read).toList() : readers.mapInParallel(pieces, read);
         return contents.contains(Optional.<ByteString>empty())
                 ? Optional.empty()
                 : Optional.of(ByteString.copyFrom(Lists.transform(contents, Optional::orElseThrow)));
@@ -83,8 +84,11 @@ final class RootPieces {
 
     private static Optional<ByteString> findContent(ObjectStore store, ObjectReference object) {
         Optional<ByteString> content = store.getObject(object.getKey()).map(ObjectStore.StoredObject::content);
-        if (content.isPresent() && !ObjectTransfers.describeBytes(object.getKey(), content.get()).equals(object)) {
-            throw new WharfException(SqlState.DATA_CORRUPTED, "checkpoint piece %s has a wrong checksum".formatted(object.getKey()));
+        if (content.isPresent()
+                && !ObjectTransfers.describeBytes(object.getKey(), content.get())
+                        .equals(object)) {
+            throw new WharfException(
+                    SqlState.DATA_CORRUPTED, "checkpoint piece %s has a wrong checksum".formatted(object.getKey()));
         }
         return content;
     }

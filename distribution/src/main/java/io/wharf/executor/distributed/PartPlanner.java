@@ -1,6 +1,5 @@
 package io.wharf.executor.distributed;
 
-import java.util.stream.Collectors;
 import io.wharf.data.TableDefinition;
 import io.wharf.optimizer.pruning.FilePruner;
 import io.wharf.optimizer.pruning.ScanConditions;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Sizes the parts of a write on one snapshot, and divides a plan by the rows of its largest leaf.
@@ -71,7 +71,9 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
                 .collect(Collectors.toSet());
         scans.removeIf(scan -> wholeTables.contains(scan.table()));
         return createPart(plan, scans).countTableRows()
-                + wholeTables.stream().mapToLong(table -> snapshot.getTable(table.id()).getRowCount()).sum()
+                + wholeTables.stream()
+                        .mapToLong(table -> snapshot.getTable(table.id()).getRowCount())
+                        .sum()
                 + PlanFragments.listNodes(plan).stream()
                         .mapToLong(PartPlanner::countSeriesRows)
                         .sum();

@@ -1,18 +1,17 @@
 package io.wharf.maintenance.collection;
 
-import com.google.common.hash.Hashing;
-import java.nio.charset.StandardCharsets;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import io.wharf.table.checkpoint.TableImages;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DatabaseState;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.ref.SoftReference;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -76,7 +75,9 @@ final class ReferencedObjects {
     }
 
     private static long hashKey(String key) {
-        return Hashing.farmHashFingerprint64().hashString(key, StandardCharsets.UTF_8).asLong();
+        return Hashing.farmHashFingerprint64()
+                .hashString(key, StandardCharsets.UTF_8)
+                .asLong();
     }
 
     /** Returns whether keys were released while the last state was lost, which only a full listing finds. */

@@ -1,6 +1,5 @@
 package io.wharf.table.checkpoint;
 
-import io.wharf.table.index.TableIndexes;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -16,6 +15,7 @@ import io.wharf.table.encoding.DefinitionEncoding;
 import io.wharf.table.encoding.DefinitionMigration;
 import io.wharf.table.encoding.FormatVersions;
 import io.wharf.table.index.IndexChunks;
+import io.wharf.table.index.TableIndexes;
 import io.wharf.table.projection.state.ProjectionChunks;
 import io.wharf.table.projection.state.TableProjections;
 import io.wharf.table.proto.CheckpointChunk;
@@ -250,18 +250,23 @@ public final class Checkpoint {
         TableProjections projections =
                 ProjectionChunks.readProjections(table.getProjections(), relation.getProjectionsList(), readChunks);
         budget.addBytes(projections.computePendingBytes() + projections.computeMetadataBytes());
-        SegmentTree tree = SegmentTree.createTree(SegmentRealignment.removeOverlaps(
-                table, chunks.stream().flatMap(List::stream).toList()));
-        for (CheckpointChunk chunk : readChunks.apply(relation.getRecentDeleteChunksList())) {
-            long oldBytes = tree.getMetadataBytes();
-            tree = RecentDeleteChunks.applyChunk(tree, chunk);
-            budget.addBytes(tree.getMetadataBytes() - oldBytes);
+        List<TableSegment> segments = chunks.stream().flatMap(List::stream).toList();
+        SegmentTree withoutDeletes = SegmentTree.createTree(SegmentRealignment.removeOverlaps(table, segments));
+        SegmentTree tree = withoutDeletes;
+        for (List<TableSegment> files : storage.getCheckpointReaders()
+                .mapInParallel(relation.getRecentDeleteChunksList(), object -> {
+                    List<TableSegment> changed =
+                            RecentDeleteChunks.listChangedFiles(withoutDeletes, readChunk(storage, object));
+                    budget.addBytes(changed.stream()
+                            .mapToLong(file -> file.getMask().getRecent().getHeapBytes())
+                            .sum());
+                    return changed;
+                })) {
+            tree = tree.replaceSegments(files);
         }
         TableIndexes tableIndexes = table.getIndexes().addContent(indexes, 0);
         budget.addBytes(tableIndexes.computeHeapBytes());
-        return table.withIndexes(tableIndexes)
-                .withProjections(projections)
-                .withTree(tree);
+        return table.withIndexes(tableIndexes).withProjections(projections).withTree(tree);
     }
 
     private static CheckpointChunk readChunk(TableStorage storage, ObjectReference object) {
@@ -288,14 +293,17 @@ public final class Checkpoint {
         Stream<TableSegment> segments = chunk.getFileShapesCount() > 0
                 ? PackedFiles.decodeChunk(storage, table, chunk)
                 : chunk.getSegmentsList().stream().map(stored -> SegmentEncoding.decodeSegment(storage, table, stored));
-        List<TableSegment> decoded = segments.map(segment -> segment.getMemoryBytes() > 0 && budget.spillsRows(segment.getTailHeapBytes())
-                        ? segment.spillRows(storage, table.getDefinition(), MemoryChunk.MIN_SPILLED_BYTES)
-                        : segment)
+        List<TableSegment> decoded = segments.map(
+                        segment -> segment.getMemoryBytes() > 0 && budget.spillsRows(segment.getTailHeapBytes())
+                                ? segment.spillRows(storage, table.getDefinition(), MemoryChunk.MIN_SPILLED_BYTES)
+                                : segment)
                 .toList();
         long heapBytes = 0;
         for (TableSegment segment : decoded) {
             SharedPages pages = segment.getMask().findSharedPages();
-            heapBytes += segment.getTailHeapBytes() + segment.getMetadataBytes() + (pages != null && chargedPages.add(pages) ? pages.heapBytes : 0);
+            heapBytes += segment.getTailHeapBytes()
+                    + segment.getMetadataBytes()
+                    + (pages != null && chargedPages.add(pages) ? pages.heapBytes : 0);
         }
         budget.addBytes(heapBytes);
         return decoded;

@@ -86,7 +86,8 @@ final class RecentDeleteChunks {
                 hash);
     }
 
-    static SegmentTree applyChunk(SegmentTree tree, CheckpointChunk chunk) {
+    /** Returns, in order, the files of {@code tree} that {@code chunk} has positions for, with those. No other chunk has any of theirs. */
+    static List<TableSegment> listChangedFiles(SegmentTree tree, CheckpointChunk chunk) {
         RowIdSet addresses = RowIdSet.decodeSet(chunk.getDeletedAddresses());
         List<TableSegment> files = new ArrayList<>();
         for (int rank = 0; rank < addresses.size(); ) {
@@ -96,6 +97,6 @@ final class RecentDeleteChunks {
             files.add(file.withMask(file.getMask().withRecent(positions)));
             rank += Math.max(1, positions.size());
         }
-        return tree.replaceSegments(files);
+        return files;
     }
 }

@@ -46,7 +46,9 @@ public final class PageLoads {
             DecodedSet decoded = batch.get(index).decoded;
             int pageIndex = batch.get(index).pageIndex;
             if (decoded.pages[pageIndex] == null) {
-                decoded.set.getCache().addBytes(decoded, decoded.set.decodePage(decoded, pageIndex, contents.get(index)));
+                decoded.set
+                        .getCache()
+                        .addBytes(decoded, decoded.set.decodePage(decoded, pageIndex, contents.get(index)));
             }
         }
     }

@@ -110,7 +110,8 @@ public abstract sealed class StoredSet permits StoredPositions, StoredIds {
 
     final PageAddress getAddress(PageDirectory pages, int pageIndex) {
         int start = pages.getOffset(pageIndex);
-        return new PageAddress(container.object, container.checksumSeed, offset + start, pages.getOffset(pageIndex + 1) - start);
+        return new PageAddress(
+                container.object, container.checksumSeed, offset + start, pages.getOffset(pageIndex + 1) - start);
     }
 
     /** Returns the length of {@link DecodedSet#bitmapPages}. */

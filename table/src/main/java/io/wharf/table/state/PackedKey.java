@@ -1,8 +1,6 @@
 package io.wharf.table.state;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import io.wharf.table.encoding.ByteReader;
 import io.wharf.table.encoding.ByteWriter;
 import io.wharf.table.proto.FileShapeRecord.KeyPattern;

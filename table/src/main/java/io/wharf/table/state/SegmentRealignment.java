@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Opens the logs and checkpoints of builds that divided the same rows into other segments. Row ids are the same in every
@@ -29,6 +30,9 @@ public final class SegmentRealignment {
     private static final int MAX_ID_GAP = 64;
 
     private static final int MAX_COPIED_CHUNK_ROW_COUNT = 16_384;
+
+    /** More segments are first checked on all cores. */
+    private static final int MIN_PARALLEL_SEGMENT_COUNT = 32_768;
 
     private record LiveRow(long id, RowBatch batch, int rowIndex) {}
 
@@ -74,6 +78,13 @@ public final class SegmentRealignment {
      * Overlapping segments with live rows are copied to tail chunks, which reads their files. The next flush stores the result.
      */
     public static List<TableSegment> removeOverlaps(TableState table, List<TableSegment> segments) {
+        if (segments.size() >= MIN_PARALLEL_SEGMENT_COUNT
+                && IntStream.range(1, segments.size())
+                        .parallel()
+                        .allMatch(index -> segments.get(index - 1).getEndRowId()
+                                <= segments.get(index).getFirstRowId())) {
+            return segments;
+        }
         List<TableSegment> result = new ArrayList<>(segments.size());
         for (int startIndex = 0, endIndex = 0; startIndex < segments.size(); startIndex = endIndex) {
             long endRowId = 0;

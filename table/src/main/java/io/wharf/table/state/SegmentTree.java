@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentTree {
     public static final SegmentTree EMPTY = new SegmentTree(null);
+
+    /** The two halves of a larger tree are built in parallel. */
+    private static final int MIN_PARALLEL_SEGMENT_COUNT = 32_768;
 
     private final @Nullable Node root;
 
@@ -472,6 +476,14 @@ public final class SegmentTree {
         int rootIndex = fromIndex;
         for (int index = fromIndex + 1; index < toIndex; index++) {
             rootIndex = priorities[index] > priorities[rootIndex] ? index : rootIndex;
+        }
+        if (toIndex - fromIndex >= MIN_PARALLEL_SEGMENT_COUNT) {
+            int leftEndIndex = rootIndex;
+            ForkJoinTask<@Nullable Node> left = ForkJoinTask.<@Nullable Node>adapt(
+                            () -> createNode(segments, priorities, fromIndex, leftEndIndex))
+                    .fork();
+            Node right = createNode(segments, priorities, rootIndex + 1, toIndex);
+            return new Node(segments.get(rootIndex), left.join(), right);
         }
         return new Node(
                 segments.get(rootIndex),
