@@ -18,6 +18,7 @@ import java.util.Random;
 final class FaultInjector {
     private static final Duration MAJORITY_PAUSE = Duration.ofSeconds(19);
     private static final Duration THROTTLE_PAUSE = Duration.ofMillis(300);
+    private static final Duration SLOW_PAUSE = Duration.ofMillis(100);
     private static final long MIN_FAULT_MILLIS = 500;
     /** Long enough for the eviction of a compute node and the exclusion of a storage node. */
     private static final long MAX_FAULT_MILLIS = 7_000;
@@ -91,9 +92,9 @@ final class FaultInjector {
                 .findFirst()
                 .orElseThrow();
         return switch (kind) {
-            case KILL_OWNER, PAUSE_OWNER, STOP_OWNER, THROTTLE_OWNER -> List.of(owner);
-            case KILL_COMPUTE, PAUSE_COMPUTE -> compute.subList(0, 1);
-            case KILL_STORAGE, PAUSE_STORAGE, EMPTY_STORAGE, ROLL_BACK_STORAGE -> storage.subList(0, 1);
+            case KILL_OWNER, PAUSE_OWNER, STOP_OWNER, THROTTLE_OWNER, SLOW_OWNER -> List.of(owner);
+            case KILL_COMPUTE, PAUSE_COMPUTE, SLOW_COMPUTE -> compute.subList(0, 1);
+            case KILL_STORAGE, PAUSE_STORAGE, SLOW_STORAGE, EMPTY_STORAGE, ROLL_BACK_STORAGE -> storage.subList(0, 1);
             case KILL_OWNER_AND_STORAGE -> List.of(owner, storage.getFirst());
             case PAUSE_STORAGE_MAJORITY -> storage.subList(0, 2);
             case KILL_ALL -> nodes;
@@ -117,13 +118,11 @@ final class FaultInjector {
                 return;
             }
             case THROTTLE_OWNER -> {
-                for (long count = MAX_FAULT_MILLIS / THROTTLE_PAUSE.toMillis(); count > 0; count--) {
-                    cluster.sendSignal("STOP", nodes);
-                    Clock.sleep(THROTTLE_PAUSE);
-                    cluster.sendSignal("CONT", nodes);
-                    repairTime = Clock.getNanos();
-                    Clock.sleep(THROTTLE_PAUSE.dividedBy(4));
-                }
+                throttleNodes(nodes, THROTTLE_PAUSE, THROTTLE_PAUSE.dividedBy(4));
+                return;
+            }
+            case SLOW_OWNER, SLOW_COMPUTE, SLOW_STORAGE -> {
+                throttleNodes(nodes, SLOW_PAUSE, SLOW_PAUSE.dividedBy(20));
                 return;
             }
             case ROLLING_RESTART, ROLLING_UPGRADE -> {
@@ -151,6 +150,17 @@ final class FaultInjector {
         Clock.sleep(duration);
         repairTime = Clock.getNanos();
         cluster.startNodes();
+    }
+
+    /** The nodes also run while the next signal is being sent. */
+    private void throttleNodes(List<Node> nodes, Duration pauseDuration, Duration runDuration) throws IOException {
+        for (long count = MAX_FAULT_MILLIS / pauseDuration.toMillis(); count > 0; count--) {
+            cluster.sendSignal("STOP", nodes);
+            Clock.sleep(pauseDuration);
+            cluster.sendSignal("CONT", nodes);
+            repairTime = Clock.getNanos();
+            Clock.sleep(runDuration);
+        }
     }
 
     /** The replaced directory becomes the copy, so that the node's next rollback goes further back. */

@@ -18,8 +18,12 @@ enum FaultKind {
     /** A pause that is long enough for commits to end in 40003. */
     PAUSE_STORAGE_MAJORITY,
     KILL_ALL,
-    /** Repeated pauses of 0.3 s, as under a CPU quota or garbage collection. The owner should keep its leases. */
+    /** Repeated pauses of 0.3 s, as under a CPU quota or garbage collection. The owner should not be evicted. */
     THROTTLE_OWNER,
+    /** The node runs for about a tenth of the time, in slices too short for the failure detector. A peer should take its work. */
+    SLOW_OWNER,
+    SLOW_COMPUTE,
+    SLOW_STORAGE,
     /** The nodes of the owner's zone fall silent, and then restart. Without zones, those are the owner and one storage node. */
     LOSE_ZONE,
     /** {@code cluster restart}. */
