@@ -45,6 +45,14 @@ A late row can commit between the writer's snapshot and its commit. Validating a
 
 The cluster simulation has a table with range deletes and late rows. The variants were not run against it.
 
+## B-trees
+
+A search from the oldest end passed every deleted entry of its key until a merge had purged them. After the second delete [below](#measurements), the first 20 rows of a large customer took
+medians of 77 to 192 ms for 15 s, and once 12 s, instead of 4 ms. File bounds cannot give a start, because they count deleted late rows.
+
+A time floor already proves that no other row before it is live, so each run of an index with that column keeps the time, unless the index covers a survivor or a row that the writer has not seen.
+An ordered search with equal earlier fields starts there. In a second run, on a machine three times as loaded, the medians were 11 to 55 ms, the maximum 311 ms, and the search for the largest customer took 28 ms before the purge. `RunFloorTest` fails without either exception.
+
 ## Declared retention
 
 A step is a SQL `DELETE` in an internal session, so catch-up, foreign keys, streams and admission need no second form. It runs in a transaction block: an autocommit statement binds its name again after a conflict,
@@ -70,11 +78,16 @@ One run each.
 | 2.26 billion of 2.4 billion rows inside `WITH`; 2,397 files, no projection; the same cores | 2.4 s |
 | 140 of 200 million rows with 1% late rows and two projections; then only the oldest 1.6 million, whose late rows are in all 200 files; the same cores | 1.6 s and 3.5 s of CPU; 2.0 s and 6.1 s, which is 15 ns for each of the two reads of a time |
 
+## Writes inside `WITH`
+
+An earlier note said that these collect their deleted ids in one set. In the code, only writes by key do. The third case above ran no query, and no statement with a query or with row locks was run above 2^31 rows. The conflict that named "an altered relation" was real: such a statement always ran again whole, and shared the
+message of another cause. Its first write now catches up by keys, and only the time of the other parts counts toward the limit on whole runs. `SELECT FOR UPDATE` kept all addresses in a bitmap outside the memory pool, and now spools them.
+
 ## What remains
 
 - The time is that of fetching the time column of the retained files, on one node. Steps of a declared retention repeat that for every file whose lower bound, which counts deleted rows, is below the cutoff.
   A stored list of each file's outliers, or a lower bound of its live rows, would avoid it.
-- A B-tree search from the oldest end passes the dead entries until they are purged. In the second case above, the first 20 rows of a large customer took up to 1.6 s for 15 s, once 12 s, instead of 4 ms. Runs of B-trees would need a floor too.
+- B-trees get a floor only through a projection of the same column, and lose it in a checkpoint, in a clone, and in the output of a merge that had already started.
 - One referenced row stops the retention of its whole table.
 - The `RETURNING` rows of a write inside `WITH` are in the heap, and only its first write catches up by keys.
 - A transaction's own queries scan after a large delete, although its floor would let them use the projection.

@@ -178,7 +178,7 @@ public final class IndexReader {
                 EntryCursor merged = RunCursor.mergeCursors(
                         storage,
                         index.runs().stream()
-                                .map(run -> RunCursor.openForQuery(storage, run, span, descending))
+                                .map(run -> RunCursor.openForQuery(storage, run, run.clipSpan(span), descending))
                                 .toList(),
                         descending);
                 EntryCursor entries = PrefetchingCursor.prefetchLiveness(merged, tree);

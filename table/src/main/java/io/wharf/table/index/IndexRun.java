@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A sorted run: parts whose entries ascend from each to the next. Immutable; compared by identity. */
 public final class IndexRun {
@@ -19,9 +20,16 @@ public final class IndexRun {
     private final PartList parts;
     private final List<Long> inputRunIds;
     private final List<IndexMergeShare> shares;
+    private final @Nullable RunFloor floor;
 
     private IndexRun(
-            long id, int firstPartNumber, PartList parts, List<Long> inputRunIds, List<IndexMergeShare> shares) {
+            long id,
+            int firstPartNumber,
+            PartList parts,
+            List<Long> inputRunIds,
+            List<IndexMergeShare> shares,
+            @Nullable RunFloor floor) {
+        this.floor = floor;
         this.shares = shares;
         this.id = id;
         this.firstPartNumber = firstPartNumber;
@@ -36,7 +44,8 @@ public final class IndexRun {
                 stored.getFirstPartNumber(),
                 PartList.decodeParts(stored, rowIdOffset),
                 stored.getInputRunIdsList(),
-                stored.getSharesList().stream().map(IndexRun::detachShare).toList());
+                stored.getSharesList().stream().map(IndexRun::detachShare).toList(),
+                null);
     }
 
     /** The parsed keys would keep their whole log entry in the heap. */
@@ -95,7 +104,20 @@ public final class IndexRun {
                 Stream.concat(shares.stream(), added.stream())
                         .sorted(Comparator.comparingInt(
                                 share -> share.getHeader().getNumber()))
-                        .toList());
+                        .toList(),
+                floor);
+    }
+
+    /** Keeps a higher floor of the same field. */
+    IndexRun withFloor(RunFloor newFloor) {
+        return floor != null && floor.fieldIndex() == newFloor.fieldIndex() && floor.time() >= newFloor.time()
+                ? this
+                : new IndexRun(id, firstPartNumber, parts, inputRunIds, shares, newFloor);
+    }
+
+    /** Returns a part of {@code span} that has all of its entries whose rows may be live. */
+    KeySpan clipSpan(KeySpan span) {
+        return floor == null ? span : floor.clipSpan(span);
     }
 
     long getHeapBytes() {
@@ -123,13 +145,14 @@ public final class IndexRun {
     IndexRun removeFirstParts(int partCount) {
         return partCount == 0
                 ? this
-                : new IndexRun(id, firstPartNumber + partCount, parts.removeFirstParts(partCount), inputRunIds, shares);
+                : new IndexRun(
+                        id, firstPartNumber + partCount, parts.removeFirstParts(partCount), inputRunIds, shares, floor);
     }
 
     /** Returns this run followed by the parts of {@code continuation}, with the inputs of that. The staged shares are discarded. */
     IndexRun appendRun(IndexRun continuation) {
         return new IndexRun(
-                id, firstPartNumber, parts.appendParts(continuation.parts), continuation.inputRunIds, List.of());
+                id, firstPartNumber, parts.appendParts(continuation.parts), continuation.inputRunIds, List.of(), null);
     }
 
     /** Returns the index of the first part that does not end before {@code span}. */

@@ -17,7 +17,7 @@ public final class KeyFields {
     /** An integer of n bytes has this tag plus n, or minus 1 minus n if it is negative. */
     static final int ZERO_TAG = 0x20;
 
-    static final int NULL_TAG = 0xFD;
+    public static final int NULL_TAG = 0xFD;
 
     /** The whole key of a row for which an expression of the index fails. */
     static final int FAILURE_TAG = 0xFE;

@@ -13,6 +13,7 @@ import io.wharf.table.encoding.LazyRows;
 import io.wharf.table.encoding.RowBatchEncoding;
 import io.wharf.table.encoding.RowIdSet;
 import io.wharf.table.index.IndexEdits;
+import io.wharf.table.index.RunFloor;
 import io.wharf.table.index.SharedIndexes;
 import io.wharf.table.index.TableIndexes;
 import io.wharf.table.partial.PartialRow;
@@ -27,6 +28,7 @@ import io.wharf.table.proto.ProjectionEdit;
 import io.wharf.table.proto.Rewrite;
 import io.wharf.table.proto.SegmentRecord;
 import io.wharf.table.proto.TableWrite;
+import io.wharf.table.proto.TimeFloor;
 import io.wharf.table.proto.TransactionChanges;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +115,10 @@ public final class ChangeApplier {
                     indexes.withRecentKeys(indexes.recentKeys().addWrite(write, table.getChangeCount())));
         }
         table = table.withProjections(ProjectionWrites.applyDelta(table, write));
+        for (TimeFloor floor : write.getProjectionDelta().getFloorsList()) {
+            table = table.withIndexes(
+                    RunFloor.addFloors(table.getIndexes(), floor, TableState.decodeCounters(write.getValidated())));
+        }
         table = write.hasSourceCounters() ? SharedIndexes.addSharedFiles(storage, table, write) : table;
         for (SegmentRecord file : write.getFilesList()) {
             if (!SegmentSetEncoding.hasIds(file)) {

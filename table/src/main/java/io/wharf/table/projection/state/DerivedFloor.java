@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
@@ -29,6 +30,8 @@ import java.util.stream.IntStream;
  * @param survivorIds includes the ids of all committed survivors
  */
 record DerivedFloor(ColumnRange range, DerivedDelta survivors, RangeSet<Long> survivorIds) {
+    private static final int MAX_ENCODED_RANGE_COUNT = 16;
+
     /** Returns a delta with further rows. It may read files and upload runs. */
     interface RowAdder extends BiFunction<DerivedDelta, List<ChangedRows>, DerivedDelta> {}
 
@@ -72,6 +75,14 @@ record DerivedFloor(ColumnRange range, DerivedDelta survivors, RangeSet<Long> su
                     Objects.requireNonNull(projections.findProjection(layout.getId()))
                             .pending()
                             .getEndNumber());
+        }
+        Set<Range<Long>> committedIds = survivorIds
+                .subRangeSet(Range.lessThan(RowIdSpace.STAGED.firstId))
+                .asRanges();
+        if (committedIds.size() <= MAX_ENCODED_RANGE_COUNT) {
+            floor.setColumnId(range.column().id());
+            committedIds.forEach(
+                    ids -> floor.addSurvivorIdBounds(ids.lowerEndpoint()).addSurvivorIdBounds(ids.upperEndpoint()));
         }
         return floor.build();
     }
