@@ -35,6 +35,7 @@ public enum Phase {
 
     @SuppressWarnings("ImmutableEnumChecker") // A metric is global to the process.
     private final Timer timer = Timer.builder("wharf.phase")
+            .description("The elapsed time of one step of a write or a read")
             .tag("phase", name().toLowerCase(Locale.ROOT))
             .serviceLevelObjectives(LongStream.of(1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 100, 200, 500, 1000, 5000)
                     .mapToObj(Duration::ofMillis)

@@ -1,5 +1,7 @@
 package io.wharf.table.deletes;
 
+import com.google.common.primitives.Ints;
+import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.table.encoding.RowIdSet;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,8 +24,10 @@ public final class SparseBitmap {
 
     private static final long[] EMPTY_PAGE = {0};
     private static final long[][] NO_PAGES = {};
+    private static final long[] NO_STAMPS = {};
+    private static final AtomicLong LAST_STAMP = new AtomicLong();
 
-    public static final SparseBitmap EMPTY = new SparseBitmap(null, NO_PAGES, 0, 0, 0);
+    public static final SparseBitmap EMPTY = new SparseBitmap(null, NO_PAGES, NO_STAMPS, 0, 0, 0);
 
     /** Receives the non-zero words of a set in ascending order. */
     public interface WordVisitor {
@@ -39,11 +43,18 @@ public final class SparseBitmap {
      */
     private final long[][] pages;
 
+    /**
+     * Without {@link #groups}: for each 32 pages, a number that only sets with the same such pages share. A difference skips those, since
+     * two versions of a mask mostly differ in a page or two.
+     */
+    private final long[] stamps;
+
     private final int size;
     private final int pageCount;
     private final long pageBytes;
 
-    private SparseBitmap(long @Nullable [] groups, long[][] pages, int size, int pageCount, long pageBytes) {
+    private SparseBitmap(long @Nullable [] groups, long[][] pages, long[] stamps, int size, int pageCount, long pageBytes) {
+        this.stamps = stamps;
         this.groups = groups;
         this.pages = pages;
         this.size = size;
@@ -103,10 +114,16 @@ public final class SparseBitmap {
     public void visitDifference(SparseBitmap other, WordVisitor visitor) {
         if (groups == null && other.groups == null) {
             long[][] otherPages = other.pages;
-            for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-                long[] otherPage = pageIndex < otherPages.length ? otherPages[pageIndex] : EMPTY_PAGE;
-                if (pages[pageIndex] != otherPage) {
-                    visitPageDifference(pageIndex, pages[pageIndex], otherPage, visitor);
+            for (int groupIndex = 0; groupIndex < stamps.length; groupIndex++) {
+                if (groupIndex < other.stamps.length && stamps[groupIndex] == other.stamps[groupIndex]) {
+                    continue;
+                }
+                int endIndex = Math.min(pages.length, (groupIndex + 1) * PAGES_PER_GROUP);
+                for (int pageIndex = groupIndex * PAGES_PER_GROUP; pageIndex < endIndex; pageIndex++) {
+                    long[] otherPage = pageIndex < otherPages.length ? otherPages[pageIndex] : EMPTY_PAGE;
+                    if (pages[pageIndex] != otherPage) {
+                        visitPageDifference(pageIndex, pages[pageIndex], otherPage, visitor);
+                    }
                 }
             }
             return;
@@ -187,7 +204,7 @@ public final class SparseBitmap {
 
     private long measureTables() {
         return 4L * PAGE_OVERHEAD_BYTES
-                + (long) Long.BYTES * (groups == null ? pages.length - pageCount : groups.length);
+                + (long) Long.BYTES * (groups == null ? pages.length - pageCount + stamps.length : groups.length);
     }
 
     private static long measurePage(long[] page) {
@@ -242,7 +259,11 @@ public final class SparseBitmap {
 
         private final SparseBitmap original;
 
-        /** All 64 words of each changed page. */
+        /** All 64 words of the first changed page. Most edits change no other, and so need no table. */
+        private long @Nullable [] firstChangedPage;
+
+        private int firstChangedIndex = -1;
+        /** The same for each further changed page, by page index. */
         private long[] @Nullable [] changedPages = NO_PAGES;
 
         private final IntArrayList changedIndexes = new IntArrayList(0);
@@ -294,13 +315,13 @@ public final class SparseBitmap {
             long pageBytes = original.pageBytes;
             for (int index = 0; index < changedIndexes.size(); index++) {
                 int pageIndex = changedIndexes.getInt(index);
-                long[] page = compressPage(Objects.requireNonNull(changedPages[pageIndex]));
+                long[] page = compressPage(Objects.requireNonNull(findChangedPage(pageIndex)));
                 pageCount += (page == EMPTY_PAGE ? 0 : 1) - (pages[pageIndex] == EMPTY_PAGE ? 0 : 1);
                 pageBytes += measurePage(page) - measurePage(pages[pageIndex]);
                 pages[pageIndex] = page;
             }
             if (pageCount >= MIN_DENSE_PAGE_COUNT || pageCount == pages.length) {
-                return new SparseBitmap(null, pages, size, pageCount, pageBytes);
+                return new SparseBitmap(null, pages, createStamps(pages.length), size, pageCount, pageBytes);
             }
             long[] groups = new long[Math.ceilDiv(pages.length, PAGES_PER_GROUP)];
             long[][] usedPages = new long[pageCount + 1][];
@@ -314,7 +335,17 @@ public final class SparseBitmap {
                     usedPages[++rank] = pages[pageIndex];
                 }
             }
-            return new SparseBitmap(groups, usedPages, size, pageCount, pageBytes);
+            return new SparseBitmap(groups, usedPages, NO_STAMPS, size, pageCount, pageBytes);
+        }
+
+        private long[] createStamps(int tableLength) {
+            long stamp = LAST_STAMP.incrementAndGet();
+            long[] stamps = Arrays.copyOf(original.stamps, Math.ceilDiv(tableLength, PAGES_PER_GROUP));
+            Arrays.fill(stamps, original.stamps.length, stamps.length, stamp);
+            for (int index = 0; index < changedIndexes.size(); index++) {
+                stamps[changedIndexes.getInt(index) / PAGES_PER_GROUP] = stamp;
+            }
+            return stamps;
         }
 
         /** Returns the original pages by page index, with room for the changed ones. */
@@ -323,8 +354,10 @@ public final class SparseBitmap {
             long[][] plainPages = groups == null ? original.pages : NO_PAGES;
             long[][] pages = Arrays.copyOf(
                     plainPages,
-                    Math.max(
-                            changedPages.length, groups == null ? plainPages.length : groups.length * PAGES_PER_GROUP));
+                    Ints.max(
+                            HashCommon.nextPowerOfTwo(firstChangedIndex + 1),
+                            changedPages.length,
+                            groups == null ? plainPages.length : groups.length * PAGES_PER_GROUP));
             Arrays.fill(pages, plainPages.length, pages.length, EMPTY_PAGE);
             for (int index = groups == null ? -1 : original.findNextPage(0);
                     index >= 0;
@@ -351,22 +384,30 @@ public final class SparseBitmap {
         }
 
         private long @Nullable [] findChangedPage(int pageIndex) {
+            if (pageIndex == firstChangedIndex) {
+                return firstChangedPage;
+            }
             return pageIndex < changedPages.length ? changedPages[pageIndex] : null;
         }
 
         private long[] getWritablePage(int pageIndex) {
             long[] words = findChangedPage(pageIndex);
             if (words == null) {
-                if (pageIndex >= changedPages.length) {
-                    changedPages = Arrays.copyOf(changedPages, HashCommon.nextPowerOfTwo(pageIndex + 1));
-                }
                 long[] page = original.getPage(pageIndex);
                 words = page.length == WORDS_PER_PAGE ? page.clone() : new long[WORDS_PER_PAGE];
                 for (long flags = page.length == WORDS_PER_PAGE ? 0 : page[0]; flags != 0; flags &= flags - 1) {
                     int offset = Long.numberOfTrailingZeros(flags);
                     words[offset] = readWord(page, offset);
                 }
-                changedPages[pageIndex] = words;
+                if (firstChangedPage == null) {
+                    firstChangedPage = words;
+                    firstChangedIndex = pageIndex;
+                } else {
+                    if (pageIndex >= changedPages.length) {
+                        changedPages = Arrays.copyOf(changedPages, HashCommon.nextPowerOfTwo(pageIndex + 1));
+                    }
+                    changedPages[pageIndex] = words;
+                }
                 changedIndexes.add(pageIndex);
             }
 

@@ -92,13 +92,15 @@ public final class ChangeValidator {
             if (committed != null && committed.getCounters().fencesAnyVersion(write.getBaseVersionsList())) {
                 return new ChangeCheck.Conflict(CONCURRENT_VACUUM);
             }
-            // A rewrite or a fold leaves the change count as it is.
-            if (new CommittedDeletes(state.getStorage(), write)
-                    .needsRevalidation(altered.getTableState(write.getTableId()))) {
+            boolean hasChanged = committed != null
+                    && committed.getChangeCount() != write.getValidated().getChangeCount();
+            // The first test is much quicker for a bulk write. A rewrite or a fold leaves the change count as it is.
+            if ((hasChanged && hasUncheckedRows(altered.getTableState(write.getTableId()), write))
+                    || new CommittedDeletes(state.getStorage(), write)
+                            .needsRevalidation(altered.getTableState(write.getTableId()))) {
                 return REVALIDATE;
             }
-            if (committed != null
-                    && committed.getChangeCount() != write.getValidated().getChangeCount()) {
+            if (hasChanged) {
                 ChangeCheck check = checkWrite(state.getStorage(), altered.getTableState(write.getTableId()), write);
                 if (!(check instanceof ChangeCheck.Valid)) {
                     return check;
@@ -175,24 +177,27 @@ public final class ChangeValidator {
         return true;
     }
 
-    private static ChangeCheck checkWrite(TableStorage storage, TableState table, TableWrite write) {
+    /** Returns whether {@code table} has gained rows that only the writer can compare with {@code write}. */
+    private static boolean hasUncheckedRows(TableState table, TableWrite write) {
         RowIdCounters validated = TableState.decodeCounters(write.getValidated());
         if ((write.getAddsConstraints() || write.getHasUnlistedAbsentKeys())
                 && !table.listSegmentsAddedSince(validated).isEmpty()) {
-            return REVALIDATE;
+            return true;
         }
         if (table.getDefinition().hasUniqueIndex()
                 && (write.getFilesCount() > 0 || write.getUniqueKeyHashesCount() > 0)
                 && !table.listSegmentsAddedSince(validated).isEmpty()
                 && !table.getIndexes().recentKeys().excludesKeys(write, table.getChangeCount())) {
-            return REVALIDATE;
+            return true;
         }
         if (ProjectionWrites.needsRevalidation(table, write)) {
-            return REVALIDATE;
+            return true;
         }
-        if (table.hasPrimaryKey() && mayFilesOverlapNewRows(table, write, validated)) {
-            return REVALIDATE;
-        }
+        return table.hasPrimaryKey() && mayFilesOverlapNewRows(table, write, validated);
+    }
+
+    private static ChangeCheck checkWrite(TableStorage storage, TableState table, TableWrite write) {
+        RowIdCounters validated = TableState.decodeCounters(write.getValidated());
         if (!write.getDeleteFilesList().stream().allMatch(storage::isDeleteFileLoaded)) {
             return REVALIDATE;
         }

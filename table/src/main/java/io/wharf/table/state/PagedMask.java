@@ -83,9 +83,14 @@ public final class PagedMask implements DeletionMask {
     }
 
     public List<MaskLayer> listUncommittedLayers() {
-        return layers.length == 0
-                ? List.of()
-                : Arrays.stream(layers).filter(MaskLayer::isUncommitted).toList();
+        List<MaskLayer> uncommitted = List.of();
+        for (MaskLayer layer : layers) {
+            if (layer.isUncommitted()) {
+                uncommitted = uncommitted.isEmpty() ? new ArrayList<>(1) : uncommitted;
+                uncommitted.add(layer);
+            }
+        }
+        return uncommitted;
     }
 
     /** Returns whether a writer that validated at {@code changeCount} has seen every position of the layers as deleted. */

@@ -1,5 +1,7 @@
 package io.wharf.table.write;
 
+import io.wharf.table.state.PagedMask;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
@@ -88,33 +90,46 @@ public record KeyChanges(RowBatch contendedKeys, RowBatch otherKeys) {
                 keys.gather(contendedIndexes, contendedIndexes.length), keys.gather(otherIndexes, otherIndexes.length));
     }
 
-    /** Returns those of {@code addresses} that are, or are not, among the ascending {@code others}. */
+    /** Returns those of {@code addresses} that are, or are not, among {@code others}. Both ascend. */
     private static long[] selectAddresses(long[] addresses, long[] others, boolean isAmongOthers) {
-        return Arrays.stream(addresses)
-                .filter(address -> Arrays.binarySearch(others, address) >= 0 == isAmongOthers)
-                .toArray();
+        LongArrayList selected = new LongArrayList();
+        int otherIndex = 0;
+        for (long address : addresses) {
+            while (otherIndex < others.length && others[otherIndex] < address) {
+                otherIndex++;
+            }
+            if ((otherIndex < others.length && others[otherIndex] == address) == isAmongOthers) {
+                selected.add(address);
+            }
+        }
+        return selected.toLongArray();
     }
 
     /** Returns those of {@code addresses} that are live in {@code view}. No commit has deleted them, so it reads no committed layer. */
     private static long[] selectLiveAddresses(TableState view, long[] addresses) {
+        List<TableSegment> segments = new ArrayList<>(addresses.length);
         PageLoads loads = new PageLoads();
         for (long address : addresses) {
             TableSegment segment = view.getSegmentOfAddress(address);
-            int position = (int) (address - segment.getFirstRowId());
-            segment.getMask().listUncommittedLayers().forEach(layer -> layer.requestWord(position >>> 6, loads));
+            segments.add(segment);
+            for (MaskLayer layer : segment.getMask().listUncommittedLayers()) {
+                layer.requestWord((int) (address - segment.getFirstRowId()) >>> 6, loads);
+            }
         }
         loads.loadPages();
-        return Arrays.stream(addresses)
-                .filter(address -> {
-                    TableSegment segment = view.getSegmentOfAddress(address);
-                    int position = (int) (address - segment.getFirstRowId());
-                    long word = segment.getMask().getRecent().getWord(position >>> 6);
-                    for (MaskLayer layer : segment.getMask().listUncommittedLayers()) {
-                        word |= layer.getWord(position >>> 6);
-                    }
-                    return (word >>> position & 1) == 0;
-                })
-                .toArray();
+        LongArrayList liveAddresses = new LongArrayList(addresses.length);
+        for (int index = 0; index < addresses.length; index++) {
+            PagedMask mask = segments.get(index).getMask();
+            int position = (int) (addresses[index] - segments.get(index).getFirstRowId());
+            long word = mask.getRecent().getWord(position >>> 6);
+            for (MaskLayer layer : mask.listUncommittedLayers()) {
+                word |= layer.getWord(position >>> 6);
+            }
+            if ((word >>> position & 1) == 0) {
+                liveAddresses.add(addresses[index]);
+            }
+        }
+        return liveAddresses.toLongArray();
     }
 
     private static RowBatch readKeys(TableState table, long[] addresses) {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * two committed versions are visited, so the time does not depend on the size of the transaction.
  */
 final class TableRebase {
+    /** A layer with this many positions has so few pages that finding the needed ones costs more than loading all. */
+    private static final int MAX_WHOLE_LAYER_SIZE = 2048;
+
     private final TableStorage storage;
     private final TableState older;
     private final TableState newer;
@@ -134,6 +137,10 @@ final class TableRebase {
             }
             if (committedMask.hasSameLayers(previousMask)) {
                 for (MaskLayer layer : ownMask.listUncommittedLayers()) {
+                    if (layer.positions().size() <= MAX_WHOLE_LAYER_SIZE) {
+                        layer.positions().requestAllPages(loads);
+                        continue;
+                    }
                     committedMask
                             .getRecent()
                             .visitDifference(
@@ -171,6 +178,9 @@ final class TableRebase {
                     (wordIndex, word) -> ownLayers.forEach(layer -> checkDisjoint(word, layer.getWord(wordIndex))));
         }
         if (committedMask.hasSameLayers(previousMask)) {
+            if (ownMask.getRecent().size() == previousMask.getRecent().size()) {
+                return ownMask.withRecent(committedMask.getRecent());
+            }
             SparseBitmap.Editor recent = ownMask.getRecent().createEditor();
             committedMask.getRecent().visitDifference(previousMask.getRecent(), (wordIndex, word) -> {
                 checkDisjoint(word, recent.getWord(wordIndex));

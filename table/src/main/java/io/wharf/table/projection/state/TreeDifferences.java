@@ -1,5 +1,9 @@
 package io.wharf.table.projection.state;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import org.jspecify.annotations.Nullable;
+import io.wharf.table.deletes.MaskLayer;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -82,12 +86,21 @@ final class TreeDifferences {
         TreeDifferences differences = new TreeDifferences(table, maxPositionCount);
         SegmentTree unmatchedView = differences.compareStagedSegments(oldView, newView);
         RangeSet<Long> changedIds = TreeRangeSet.create();
+        LongSet unaffectedRowIds = new LongOpenHashSet();
         for (List<TableSegment> segments :
                 List.of(oldBase.listDifferences(newBase), unmatchedView.listDifferences(newView))) {
-            segments.stream()
-                    .filter(segment -> !isStaged(segment))
-                    .forEach(segment ->
-                            changedIds.add(Range.closed(segment.getFirstRowId(), segment.getEndRowId() - 1)));
+            for (TableSegment segment : segments) {
+                long firstRowId = segment.getFirstRowId();
+                if (isStaged(segment) || unaffectedRowIds.contains(firstRowId)) {
+                    continue;
+                }
+                List<MaskLayer> layers = findOwnLayers(segment, oldBase, unmatchedView);
+                if (layers != null && layers.equals(findOwnLayers(segment, newBase, newView))) {
+                    unaffectedRowIds.add(firstRowId);
+                } else {
+                    changedIds.add(Range.closed(firstRowId, segment.getEndRowId() - 1));
+                }
+            }
         }
         for (Range<Long> ids : changedIds.asRanges()) {
             if (differences.isFull()) {
@@ -97,6 +110,24 @@ final class TreeDifferences {
         }
         differences.changes.removeIf(rows -> rows.rowCount() == 0);
         return differences.isFull() ? Optional.empty() : Optional.of(differences.changes);
+    }
+
+    /** Returns the uncommitted layers of {@code view} if both trees have the rows of {@code segment}, and differ only by those layers in them. */
+    private static @Nullable List<MaskLayer> findOwnLayers(TableSegment segment, SegmentTree base, SegmentTree view) {
+        TableSegment committed = base.findSegment(segment.getFirstRowId());
+        TableSegment own = view.findSegment(segment.getFirstRowId());
+        if (committed == null
+                || own == null
+                || committed.getRows() != segment.getRows()
+                || own.getRows() != segment.getRows()) {
+            return null;
+        }
+        List<MaskLayer> layers = own.getMask().listUncommittedLayers();
+        int remainingCount = committed.getLiveRowCount() - own.getLiveRowCount();
+        for (MaskLayer layer : layers) {
+            remainingCount -= layer.size();
+        }
+        return remainingCount == 0 && committed.getMask().listUncommittedLayers().isEmpty() ? layers : null;
     }
 
     private static boolean isStaged(TableSegment segment) {
