@@ -33,6 +33,7 @@ class StaleSnapshotTest extends EngineTestBase {
             INSERT INTO accounts VALUES (4, 7); DELETE FROM accounts WHERE id = 3 # 2|201 4|7
             BEGIN; SELECT 1; DELETE FROM accounts WHERE id = 3; COMMIT # 2|201
             BEGIN; SAVEPOINT s; INSERT INTO accounts VALUES (4, 7); ROLLBACK TO s; INSERT INTO accounts VALUES (1, 7); COMMIT # 1|7 2|201 3|300
+            BEGIN; UPDATE accounts SET balance = balance + 1 WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16); COMMIT # 2|202 3|301
             EXPLAIN ANALYZE DELETE FROM accounts WHERE balance > 250 # 2|201
             """)
     void writeSeesAcknowledgedCommit(String sql, String expectedRows) {

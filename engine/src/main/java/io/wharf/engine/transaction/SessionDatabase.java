@@ -19,8 +19,10 @@ import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,17 @@ public final class SessionDatabase {
         needsHeadConfirmation = false;
         observeVersion(pin.getState().getVersion());
         return pin;
+    }
+
+    /** Like {@link #confirmHead}. Meanwhile, {@code task} runs on this node's unconfirmed head. */
+    void confirmHeadDuring(Consumer<DatabaseState> task) {
+        CompletableFuture<?> confirmation = CompletableFuture.runAsync(
+                () -> database.acquireSnapshot(0, true).close(), Thread::startVirtualThread);
+        try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
+            task.accept(pin.getState());
+        }
+        var _ = Cancellation.awaitCancellably(confirmation);
+        needsHeadConfirmation = false;
     }
 
     /** Makes each later snapshot of the session include every commit that was acknowledged before the call. */

@@ -769,7 +769,12 @@ public final class Transaction implements SnapshotHolder {
                 }
             }
         }
-        advanceSnapshot(true);
+        if (pin == null && statement.benefitsFromPrefetch()) {
+            database.confirmHeadDuring(statement::tryPrefetchRows);
+            advanceSnapshot(false);
+        } else {
+            advanceSnapshot(true);
+        }
         statement.markHeadConfirmed();
         return statement.runStatement(getWorkspace());
     }

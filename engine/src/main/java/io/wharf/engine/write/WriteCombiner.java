@@ -42,7 +42,7 @@ final class WriteCombiner {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
 
     /** A run under a reservation takes no further transaction after this time, so that the batch stays within the timeout. */
-    private static final Duration MAX_RESERVED_RUN_DURATION = Duration.ofMillis(20);
+    private static final Duration MAX_RESERVED_RUN_DURATION = Duration.ofMillis(40);
 
     private static final Duration CANCELLATION_CHECK_INTERVAL = Duration.ofMillis(100);
 
@@ -103,7 +103,8 @@ final class WriteCombiner {
     private long commitInBatch(PointTransaction transaction, int rowCount, long minVersion) {
         queue.admitRequest(System.nanoTime());
         try (PinnedSnapshot pin = database.acquireSnapshot(minVersion, false)) {
-            if (!Phase.POINT_READ.measureStep(() -> tryPrefetchRows(transaction.statements(), pin.getState()))) {
+            if (!Phase.POINT_READ.measureStep(() -> transaction.statements().stream()
+                    .allMatch(statement -> statement.tryPrefetchRows(pin.getState())))) {
                 return NOT_COMBINED;
             }
         }
@@ -120,15 +121,6 @@ final class WriteCombiner {
                 throw new WharfException(
                         SqlState.STATEMENT_COMPLETION_UNKNOWN, "the thread that committed this statement failed");
         };
-    }
-
-    private static boolean tryPrefetchRows(List<WriteStatement> statements, DatabaseState state) {
-        try {
-            statements.forEach(statement -> statement.prefetchRows(state));
-            return true;
-        } catch (WharfException _) {
-            return false;
-        }
     }
 
     private Signal awaitSignal(Request request) {

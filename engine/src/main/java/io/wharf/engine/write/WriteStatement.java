@@ -1,5 +1,6 @@
 package io.wharf.engine.write;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
@@ -208,10 +209,26 @@ public final class WriteStatement {
                         .orElse(OptionalInt.empty());
     }
 
-    /** Does the work of a point write that later runs need not repeat: evaluates its rows, and reads their targets in {@code state}. */
-    void prefetchRows(DatabaseState state) {
-        setPlan(scope.bindPlan(state.getCatalog()));
-        prefetchTargets(state);
+    /** Returns whether this is a point write that reads many target rows, and whose rows may be evaluated more than once. */
+    public boolean benefitsFromPrefetch() {
+        return findPointRowCount().orElse(0) >= MIN_LATER_PREFETCH_ROW_COUNT
+                && !plan.getBoundStatement().readTableIds().isEmpty()
+                && !plan.getQueries().findPointWrite().orElseThrow().isVolatile();
+    }
+
+    /**
+     * Does the work of a point write that later runs need not repeat: evaluates its rows, and reads their targets in {@code state}.
+     * Returns false after an error, which a run reports if it repeats.
+     */
+    @CanIgnoreReturnValue
+    public boolean tryPrefetchRows(DatabaseState state) {
+        try {
+            setPlan(scope.bindPlan(state.getCatalog()));
+            prefetchTargets(state);
+            return true;
+        } catch (WharfException _) {
+            return false;
+        }
     }
 
     private void prefetchTargets(DatabaseState state) {

@@ -1,12 +1,12 @@
 package io.wharf.table.deletes;
 
 import com.google.common.primitives.Ints;
-import java.util.concurrent.atomic.AtomicLong;
 import io.wharf.table.encoding.RowIdSet;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +53,8 @@ public final class SparseBitmap {
     private final int pageCount;
     private final long pageBytes;
 
-    private SparseBitmap(long @Nullable [] groups, long[][] pages, long[] stamps, int size, int pageCount, long pageBytes) {
+    private SparseBitmap(
+            long @Nullable [] groups, long[][] pages, long[] stamps, int size, int pageCount, long pageBytes) {
         this.stamps = stamps;
         this.groups = groups;
         this.pages = pages;

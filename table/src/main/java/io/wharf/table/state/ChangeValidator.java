@@ -201,7 +201,7 @@ public final class ChangeValidator {
         if (!write.getDeleteFilesList().stream().allMatch(storage::isDeleteFileLoaded)) {
             return REVALIDATE;
         }
-        if (new CommittedDeletes(storage, write).applyDeletes(table).isEmpty()) {
+        if (!new CommittedDeletes(storage, write).areRowsLive(table)) {
             return new ChangeCheck.Conflict(CONCURRENT_UPDATE);
         }
         ChangeCheck check = table.hasPrimaryKey() && !write.getInlineRows().isEmpty()

@@ -15,12 +15,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Checks and applies the deletes of one write, and reads no stored set. The writer has compared them with the whole masks at its
  * validated counters. So if no layer is newer than those, only the recent positions remain to be compared.
  */
 final class CommittedDeletes {
+    /** More ids are dense, and quicker to apply by whole words. */
+    private static final int MAX_PROBED_ID_COUNT = 20_000;
+
     private final TableStorage storage;
     private final TableWrite write;
 
@@ -80,6 +84,39 @@ final class CommittedDeletes {
             result = result.flatMap(state -> state.deleteValidatedIds(RowIdSet.decodeSet(write.getDeletedRowIds())));
         }
         return write.getFileDeletesCount() == 0 ? result : result.flatMap(this::applyFileDeletes);
+    }
+
+    /** Returns whether {@link #applyDeletes} succeeds. For the deletes of a small write, it builds no mask. */
+    boolean areRowsLive(TableState table) {
+        RowIdSet ids = RowIdSet.decodeSet(write.getDeletedRowIds());
+        if (write.getDeleteFilesCount() > 0 || ids.size() > MAX_PROBED_ID_COUNT) {
+            return applyDeletes(table).isPresent();
+        }
+        for (int slot = 0; slot < ids.getSlotCount(); slot++) {
+            for (long bits = ids.getWord(slot); bits != 0; bits &= bits - 1) {
+                long rowId = ids.getWordIndex(slot) * Long.SIZE + Long.numberOfTrailingZeros(bits);
+                TableSegment segment = table.getTree().findFloor(rowId);
+                int position =
+                        segment == null ? -1 : segment.getRows().getRowIds().findRank(rowId);
+                if (segment == null
+                        || position < 0
+                        || segment.getMask().getRecent().contains(position)) {
+                    return false;
+                }
+            }
+        }
+        return write.getFileDeletesList().stream().allMatch(deletes -> {
+            TableSegment file = SegmentSetEncoding.findFile(table.getTree(), deletes.getFile());
+            return file != null
+                    && areDisjoint(
+                            RowIdSet.decodeSet(deletes.getPositions()),
+                            file.getMask().getRecent());
+        });
+    }
+
+    private static boolean areDisjoint(RowIdSet positions, SparseBitmap recent) {
+        return IntStream.range(0, positions.getSlotCount())
+                .allMatch(slot -> (positions.getWord(slot) & recent.getWord((int) positions.getWordIndex(slot))) == 0);
     }
 
     private Optional<TableState> applyFileDeletes(TableState table) {

@@ -1,7 +1,5 @@
 package io.wharf.table.write;
 
-import io.wharf.table.state.PagedMask;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.wharf.data.vector.ColumnVector;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.ColumnLists;
@@ -11,11 +9,12 @@ import io.wharf.table.deletes.MaskLayer;
 import io.wharf.table.deletes.PageLoads;
 import io.wharf.table.key.KeyBatch;
 import io.wharf.table.key.KeyLookup;
+import io.wharf.table.state.PagedMask;
 import io.wharf.table.state.RowDifference;
 import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;

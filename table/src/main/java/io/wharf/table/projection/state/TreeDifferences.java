@@ -1,14 +1,11 @@
 package io.wharf.table.projection.state;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import org.jspecify.annotations.Nullable;
-import io.wharf.table.deletes.MaskLayer;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.wharf.table.DataFile;
 import io.wharf.table.RowIdSpace;
+import io.wharf.table.deletes.MaskLayer;
 import io.wharf.table.state.SegmentTree;
 import io.wharf.table.state.TableDifference;
 import io.wharf.table.state.TableDifference.SegmentPositions;
@@ -16,12 +13,15 @@ import io.wharf.table.state.TableSegment;
 import io.wharf.table.state.TableState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows in which versions of one table differ, given their segments. It reads no values. */
 final class TreeDifferences {
@@ -127,7 +127,10 @@ final class TreeDifferences {
         for (MaskLayer layer : layers) {
             remainingCount -= layer.size();
         }
-        return remainingCount == 0 && committed.getMask().listUncommittedLayers().isEmpty() ? layers : null;
+        return remainingCount == 0
+                        && committed.getMask().listUncommittedLayers().isEmpty()
+                ? layers
+                : null;
     }
 
     private static boolean isStaged(TableSegment segment) {
