@@ -41,6 +41,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Flush and compaction](compaction.md)
 - [Garbage collection](garbage-collection.md)
 - [History: past versions, restore and clone](history.md)
+- [Changes and streams](streams.md)
 - [Backup](backup.md)
 - [DDL that discards data, and changes of column types](destructive-ddl.md)
 

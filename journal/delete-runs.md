@@ -139,23 +139,9 @@ A table of 60 million rows with gaps and masks from 0.6 kept its counts and sums
 **The target of 0.002 bytes a row is missed on the real heap: it is 0.0027** for 12 columns and files of a million rows, so 2 million files take 5.5 GB. The accounting is about a quarter too low with
 ZGC's uncompressed references. Commits were no slower with those files than on the empty table, but the machine's noise exceeded any difference. The takeover took 0.6 s, by a node that had already loaded the state.
 
-## Streams (designed, not built)
+## Streams
 
-**A position** is a table's definition version, change count and four row id counters. A consumer advances it in its own commit, with the old value as a
-precondition. Inserts since a position are the live rows at or above its counters, which needs nothing new. `TRUNCATE` and `RESTORE` change the definition version, and so fail a stream.
-
-Masks cannot say when a row was deleted, because folds merge layers. Pinning the position's version would, but loading a version takes seconds and a second copy of the descriptors. So a table with streams gets a **delete log**:
-
-| Part | Content |
-|---|---|
-| An entry for each commit | Its change count, and for each file the positions or the layer that it added. A bulk commit's layer is exactly its deletes, so the entry only keeps its handle after a fold has merged it |
-| Recent entries | In the heap and in checkpoints. A fold writes them as one log object, ordered by change count, and the state keeps one reference for it |
-| Values of deleted rows | Read from the file in which they were deleted. A rewrite lists an input as **retired** while an entry names it, as bases of partial rows are today. `listObjects` includes it |
-| Rows deleted in the tail | A flush drops them. It must write those below the newest position's counters to a retired side file. No stream has seen the others, so they cancel |
-
-A read takes the entries after its position, drops the rows whose ids are at or above its counters, and pairs the rest with inserts by primary key. It costs the changed rows.
-The log is trimmed to the oldest position, or to the retention, which marks a stream as stale. `VACUUM FULL` trims all of it. One new rule is needed: a flush conflicts if a
-position has advanced past rows that it dropped although they were live there. It cannot have, since a position is never older than the deletes that the flush saw, unless the stream is created `AS OF` a past version; refuse that.
+A delete log was designed for them here, and not built: [streams](streams.md) compare two versions instead.
 
 ## Two million descriptors (designed, not built)
 

@@ -37,7 +37,7 @@ class ChangeModelTest extends EngineTestBase {
     private int replacementCount;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("wharf.changes.seeds", 2));
+        return LongStream.range(0, Long.getLong("wharf.changes.seeds", 3));
     }
 
     @Override
@@ -49,10 +49,11 @@ class ChangeModelTest extends EngineTestBase {
     @MethodSource("listSeeds")
     void equalsTheDifferenceOfScans(long seed) {
         random = new Random(seed);
-        hasKey = seed % 2 == 0;
+        String key =
+                List.of(", PRIMARY KEY (id)", "", ", PRIMARY KEY (note, id)").get((int) (seed % 3));
+        hasKey = !key.isEmpty();
         nextId = 0;
-        local.execute("CREATE TABLE parcels (id bigint %s, stamp int, amount numeric, note text)"
-                .formatted(hasKey ? "PRIMARY KEY" : ""));
+        local.execute("CREATE TABLE parcels (id bigint, stamp int, amount numeric, note text%s)".formatted(key));
         local.execute("CREATE TABLE mirror (id bigint PRIMARY KEY, stamp int, amount numeric, note text)");
         insertRows(5000);
         local.execute("CREATE STREAM s ON TABLE parcels SHOW_INITIAL_ROWS = TRUE");

@@ -28,6 +28,7 @@ class FormatGateTest {
                 session.execute("CREATE TABLE parcels (created_at timestamptz, weight int)");
                 String sql = "CREATE INDEX ON parcels USING projection (created_at) INCLUDE (weight)";
                 session.expectError(sql, "55000");
+                session.expectError("CREATE STREAM changes ON TABLE parcels", "55000");
                 session.expectError(
                         "ALTER TABLE parcels SET (retention_column = created_at, retention_period = '1 day')", "55000");
 

@@ -2,6 +2,7 @@ package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +117,9 @@ class StreamTest extends EngineTestBase {
             strings = {
                 "INSERT INTO audit SELECT * FROM s WHERE false",
                 "CREATE TABLE copy AS SELECT * FROM s",
+                "SELECT * INTO copy FROM s",
+                "INSERT INTO audit VALUES ((SELECT count(*) FROM s))",
+                "BEGIN; UPDATE accounts SET balance = (SELECT count(*) FROM s) WHERE id = 9; INSERT INTO audit VALUES (1); COMMIT",
                 "DELETE FROM audit WHERE id IN (SELECT id FROM s)",
                 "WITH added AS (INSERT INTO audit SELECT * FROM s RETURNING 1) SELECT count(*) FROM added",
                 "EXPLAIN ANALYZE INSERT INTO audit SELECT * FROM s",
@@ -240,6 +244,28 @@ class StreamTest extends EngineTestBase {
         local.execute("ALTER STREAM whole ADVANCE");
         local.execute("DROP TABLE low CASCADE");
         assertThat(remote.query("SELECT * FROM whole")).containsExactly("1|0|DELETE|false");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "id, kind"})
+    void pairsRowsByAKeyThatWasAddedSince(String key) {
+        local.execute(
+                "CREATE TABLE events (id numeric, kind text); INSERT INTO events VALUES (1.0, 'a'), (1.0, 'a'), (NULL, 'b')");
+        local.execute("CREATE STREAM e ON TABLE events; CREATE STREAM appended ON TABLE events APPEND_ONLY = TRUE");
+        local.execute(
+                "DELETE FROM events; INSERT INTO events VALUES (1, 'a'), (2, 'b'); ALTER TABLE events ADD PRIMARY KEY (%s)"
+                        .formatted(key));
+        for (String usesLocalExecutor : List.of("on", "off")) {
+            remote.execute("SET enable_local_executor = " + usesLocalExecutor);
+            assertThat(remote.query("SELECT * FROM e"))
+                    .containsExactlyInAnyOrder(
+                            "1.0|a|DELETE|true",
+                            "1.0|a|DELETE|true",
+                            "null|b|DELETE|false",
+                            "1|a|INSERT|true",
+                            "2|b|INSERT|false");
+            assertThat(remote.query("SELECT * FROM appended")).containsExactly("2|b|INSERT|false");
+        }
     }
 
     @Test

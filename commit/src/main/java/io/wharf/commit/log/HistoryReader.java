@@ -93,6 +93,13 @@ public final class HistoryReader {
         }
     }
 
+    /** Returns {@code image} and all objects that it refers to. */
+    public static List<ObjectReference> listImageObjects(UploadScope scope, ObjectReference image) {
+        try (PastVersionBudget budget = new PastVersionBudget()) {
+            return TableImages.listObjects(scope, image, budget);
+        }
+    }
+
     /** Rebuilds the durable {@code version} from the nearest checkpoint. */
     public LogHead readVersion(long version) {
         for (String key : listCheckpointKeys(version)) {

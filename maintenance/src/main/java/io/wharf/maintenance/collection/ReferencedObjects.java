@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
-import io.wharf.table.checkpoint.TableImages;
+import io.wharf.commit.log.HistoryReader;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DatabaseState;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -41,7 +41,8 @@ final class ReferencedObjects {
                 image -> Objects.requireNonNullElseGet(
                         keysByImage.get(image),
                         () -> List.copyOf(Lists.transform(
-                                TableImages.listObjects(newState.getUploadScope(), image), ObjectReference::getKey))));
+                                HistoryReader.listImageObjects(newState.getUploadScope(), image),
+                                ObjectReference::getKey))));
         // After a failure in between, the next update counts all references again.
         lastState = null;
         if (state == null) {

@@ -1,9 +1,9 @@
 package io.wharf.maintenance.collection;
 
+import io.wharf.commit.log.HistoryReader;
 import io.wharf.commit.log.LogHead;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.log.StoredEntry;
-import io.wharf.table.checkpoint.TableImages;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.proto.TransactionChanges;
 import io.wharf.table.write.Changes;
@@ -32,7 +32,7 @@ final class SharedObjects {
                 List<ObjectReference> objects = new ArrayList<>(Changes.listObjects(changes));
                 Changes.listNewImages(changes)
                         .forEach(position -> objects.addAll(
-                                TableImages.listObjects(head.state().getUploadScope(), position.getImage())));
+                                HistoryReader.listImageObjects(head.state().getUploadScope(), position.getImage())));
                 for (ObjectReference object : objects) {
                     versionsByKey.putIfAbsent(object.getKey(), version);
                 }

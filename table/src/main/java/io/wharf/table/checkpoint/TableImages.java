@@ -35,11 +35,11 @@ public final class TableImages {
     }
 
     /** Returns {@code image} and all objects that it refers to. It reads the image. */
-    public static List<ObjectReference> listObjects(UploadScope scope, ObjectReference image) {
+    public static List<ObjectReference> listObjects(UploadScope scope, ObjectReference image, LoadBudget budget) {
         StateCheckpoint root = readRoot(scope, image);
         List<ObjectReference> objects = new ArrayList<>(List.of(image));
         objects.addAll(Checkpoint.listChunks(root));
-        objects.addAll(Checkpoint.readState(scope.storage(), scope.databasePrefix(), root)
+        objects.addAll(Checkpoint.readState(scope.storage(), scope.databasePrefix(), root, budget)
                 .listObjects());
         return objects;
     }
@@ -55,7 +55,8 @@ public final class TableImages {
         state.visitObjects(visitor);
         state.getPositions()
                 .listImages()
-                .forEach(image -> listObjects(state.getUploadScope(), image).forEach(visitor));
+                .forEach(image -> listObjects(state.getUploadScope(), image, LoadBudget.UNLIMITED)
+                        .forEach(visitor));
     }
 
     private static StateCheckpoint readRoot(UploadScope scope, ObjectReference image) {
