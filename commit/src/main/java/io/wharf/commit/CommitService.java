@@ -444,6 +444,14 @@ public final class CommitService implements AutoCloseable {
         moveToPreferredGroup(id);
     }
 
+    /** Lists the groups that refresh views in the database {@code id}, unless this node has lost its lease. */
+    public void setRefreshGroups(String id, List<String> groupNames) {
+        var _ = node.membership()
+                .updateTopology(topology -> topology.updateDatabases(
+                        database -> database.id().equals(id) && database.lease().isHeldBy(getNode()),
+                        database -> database.withRefreshGroups(groupNames)));
+    }
+
     private List<NodeRecord> listOwnerCandidates(DatabaseRecord database) {
         List<NodeRecord> candidates = NodeChooser.rankOwners(getTopology(), database);
         if (candidates.isEmpty()) {

@@ -4,6 +4,7 @@ package io.wharf.common;
 public enum FormatFeature {
     PROJECTIONS(7, "a projection"),
     STREAMS(7, "a stream"),
+    INCREMENTAL_VIEWS(7, "a target lag of a materialized view"),
 
     DELETE_RUNS(7, "storing deleted row ids outside checkpoints"),
 

@@ -364,6 +364,11 @@ public record TableDefinition(
         return variant instanceof Materialization;
     }
 
+    /** Returns null unless this is a materialized view with a target lag. */
+    public @Nullable RefreshSchedule findSchedule() {
+        return variant instanceof Materialization materialization ? materialization.schedule() : null;
+    }
+
     public boolean isPartitioned() {
         return variant instanceof TableVariant.PartitionKey;
     }

@@ -25,6 +25,7 @@ import io.wharf.engine.api.SubscriptionHandler;
 import io.wharf.engine.history.HistoryEntry;
 import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.LockService;
+import io.wharf.engine.refresh.RefreshService;
 import io.wharf.engine.session.AdministrativeSessions;
 import io.wharf.engine.session.ClusterActivity;
 import io.wharf.engine.session.FencingExecutor;
@@ -109,6 +110,7 @@ public final class Engine implements SqlService, AutoCloseable {
                 new ConcurrentHashMap<>(),
                 new AtomicReference<>(),
                 timer,
+                new AtomicReference<>(),
                 new AtomicReference<>());
         ClusterActivity.serveSessions(sessions, commitService);
         accessMigration = new AccessMigration(services.policies());
@@ -216,6 +218,14 @@ public final class Engine implements SqlService, AutoCloseable {
 
     public QueryHistory getQueryHistory() {
         return services.queryHistory();
+    }
+
+    /** Starts refreshing materialized views. The caller closes the result. */
+    public RefreshService startRefreshService() {
+        RefreshService service = new RefreshService(this, services.catalog(), services.commitService());
+        services.refreshes().set(service);
+        service.startTasks();
+        return service;
     }
 
     public void setSubscriptionHandler(SubscriptionHandler handler) {

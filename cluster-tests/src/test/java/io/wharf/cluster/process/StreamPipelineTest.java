@@ -3,7 +3,6 @@ package io.wharf.cluster.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.wharf.cluster.harness.TestCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -15,7 +14,6 @@ import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,11 +31,6 @@ class StreamPipelineTest {
             SELECT count(*) FROM (
                 SELECT 1 FROM (SELECT * FROM ledger UNION ALL SELECT id, amount, -1 FROM source) entries GROUP BY id, amount HAVING sum(sign) <> 0) differences""";
 
-    private interface Operation {
-        void runOperation(Connection connection) throws SQLException;
-    }
-
-    private final AtomicBoolean isRunning = new AtomicBoolean(true);
     private final AtomicInteger consumptionCount = new AtomicInteger();
 
     @Test
@@ -53,11 +46,12 @@ class StreamPipelineTest {
                     CREATE STREAM idle ON TABLE source;
                     """.formatted(ROW_COUNT));
             Random random = new Random(1);
-            List<Future<?>> futures = List.of(
-                    clients.submit(
-                            () -> repeatOperation(cluster, "etl-0", connection -> changeRows(connection, random))),
-                    clients.submit(() -> repeatOperation(cluster, "etl-0", this::consumeChanges)),
-                    clients.submit(() -> repeatOperation(cluster, "ingest-0", this::consumeChanges)));
+            List<RepeatedOperation> operations = List.of(
+                    new RepeatedOperation(cluster, "etl-0", connection -> changeRows(connection, random)),
+                    new RepeatedOperation(cluster, "etl-0", this::consumeChanges),
+                    new RepeatedOperation(cluster, "ingest-0", this::consumeChanges));
+            List<Future<?>> futures =
+                    operations.stream().<Future<?>>map(clients::submit).toList();
             try {
                 for (String nodeId : List.of("ingest-0", "etl-0")) {
                     waitForConsumptions();
@@ -67,7 +61,7 @@ class StreamPipelineTest {
                 }
                 waitForConsumptions();
             } finally {
-                isRunning.set(false);
+                operations.forEach(RepeatedOperation::stopOperations);
             }
             for (Future<?> future : futures) {
                 future.get();
@@ -117,19 +111,6 @@ class StreamPipelineTest {
     private void consumeChanges(Connection connection) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(CONSUME)) {
             consumptionCount.addAndGet(Integer.signum(statement.executeUpdate()));
-        }
-    }
-
-    private void repeatOperation(TestCluster cluster, String nodeId, Operation operation) {
-        while (isRunning.get()) {
-            try (Connection connection = cluster.openConnection(nodeId)) {
-                while (isRunning.get()) {
-                    operation.runOperation(connection);
-                }
-            } catch (SQLException exception) {
-                assertThat(exception.getSQLState()).as(exception.getMessage()).matches("08...|4000[13]|53000|57P0.");
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
-            }
         }
     }
 }

@@ -17,6 +17,7 @@ import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.sql.ast.SchemaSyntax;
 import io.wharf.sql.binder.BindEnvironment;
 import io.wharf.sql.binder.Binder;
@@ -311,7 +312,7 @@ final class AccessEditPlanner {
     }
 
     private List<RelationDefinition> listOwnedRelations(Set<String> roleIds) {
-        return catalog.getRelations().stream()
+        return ViewStates.listUserRelations(catalog).stream()
                 .filter(relation -> isOwnedBy(database.getRelation(catalog, relation), roleIds))
                 .toList();
     }

@@ -10,6 +10,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.sql.system.SystemCatalog;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -131,7 +132,7 @@ public record Securable(
         Map<AccessKey, Securable> objects = new LinkedHashMap<>();
         catalog.getSchemaNames()
                 .forEach(schemaName -> objects.put(new AccessKey.Schema(schemaName), getSchema(catalog, schemaName)));
-        catalog.getRelations()
+        ViewStates.listUserRelations(catalog)
                 .forEach(
                         relation -> objects.put(new AccessKey.Relation(relation.id()), getRelation(catalog, relation)));
         return objects;

@@ -7,6 +7,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
 import io.wharf.data.Privilege;
+import io.wharf.data.RefreshSchedule;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
@@ -435,8 +436,14 @@ final class StatementChecker {
         switch (change) {
             case SchemaChange.CreateSchema(String name) -> requireSchemaCreation(name);
             case SchemaChange.DropSchema(String name) -> requireSchemaOwnership(name);
-            case SchemaChange.CreateRelation(RelationDefinition relation) -> requireCreation(relation.schemaName());
-            case SchemaChange.AlterRelation(RelationDefinition altered) -> checkAlteration(altered, commandTag);
+            case SchemaChange.CreateRelation(RelationDefinition relation) -> {
+                requireCreation(relation.schemaName());
+                checkSchedule(relation);
+            }
+            case SchemaChange.AlterRelation(RelationDefinition altered) -> {
+                checkAlteration(altered, commandTag);
+                checkSchedule(altered);
+            }
             case SchemaChange.DropRelation(long id) -> {
                 RelationDefinition relation = getRelation(catalog, id);
                 requireSchemaUsage(relation);
@@ -464,6 +471,16 @@ final class StatementChecker {
             when replacement.key() instanceof AccessKey.Relation(long id) -> requireOwnership(getRelation(catalog, id));
             case SchemaChange.ReplaceAccessList _, SchemaChange.RequireOwner _ ->
                 throw new IllegalArgumentException("a bound statement has the access change " + change);
+        }
+    }
+
+    /** A new schedule spends the resources of its group. */
+    private void checkSchedule(RelationDefinition relation) {
+        RefreshSchedule schedule = relation instanceof TableDefinition view ? view.findSchedule() : null;
+        if (schedule != null
+                && !(catalog.findRelation(relation.id()).orElse(null) instanceof TableDefinition stored
+                        && schedule.equals(stored.findSchedule()))) {
+            principal.requireGroupUsage(schedule.groupName());
         }
     }
 

@@ -2,6 +2,7 @@ package io.wharf.engine.api;
 
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowStream;
+import io.wharf.engine.views.RefreshSession;
 import io.wharf.sql.command.CopyOptions;
 import io.wharf.sql.command.ResultColumn;
 import java.util.List;
@@ -33,6 +34,11 @@ public interface SessionClient {
     /** Returns whether the session's statements are its user's. Otherwise the server has chosen that user, and records no history. */
     default boolean actsForUser() {
         return true;
+    }
+
+    /** Returns the cycle of scheduled refreshes that the session runs, or null if it runs none. */
+    default RefreshSession.@Nullable Cycle findRefreshCycle() {
+        return null;
     }
 
     /** Returns whether the session counts toward the connection limit of its role. */

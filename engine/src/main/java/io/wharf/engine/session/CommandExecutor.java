@@ -121,7 +121,8 @@ final class CommandExecutor {
 
     private StatementResult executeWriteForResult(StatementRun run, boolean endsTransaction) {
         Transaction transaction = session.transactions.getTransaction();
-        WriteStatement write = executeWrite(run, endsTransaction);
+        WriteStatement write =
+                new ViewStatements(session, run).runAfterSources(() -> executeWrite(run, endsTransaction));
         session.activeStatement.stopTimeout();
         return Results.createForWrite(write, transaction.prefersWithheldResults());
     }

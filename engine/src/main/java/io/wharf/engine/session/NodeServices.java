@@ -8,6 +8,7 @@ import io.wharf.engine.admission.WriteAdmission;
 import io.wharf.engine.api.SubscriptionHandler;
 import io.wharf.engine.history.QueryHistory;
 import io.wharf.engine.lock.LockService;
+import io.wharf.engine.refresh.RefreshService;
 import io.wharf.engine.statement.StatementCache;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
@@ -43,4 +44,5 @@ public record NodeServices(
         Map<String, Supplier<List<Map<String, Object>>>> suppliedTables,
         AtomicReference<@Nullable SubscriptionHandler> subscriptions,
         ScheduledExecutorService timer,
-        AtomicReference<@Nullable BucketLoader> bucketLoader) {}
+        AtomicReference<@Nullable BucketLoader> bucketLoader,
+        AtomicReference<@Nullable RefreshService> refreshes) {}

@@ -10,17 +10,20 @@ import io.wharf.data.IndexDefinition;
 import io.wharf.data.Privilege;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
 import io.wharf.engine.access.SessionAccess;
 import io.wharf.engine.access.Visibility;
 import io.wharf.engine.retention.RetentionViews;
 import io.wharf.engine.settings.Settings;
+import io.wharf.engine.views.RefreshViews;
 import io.wharf.sql.system.IndexColumns;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.TableSize;
 import io.wharf.table.TableSnapshot;
 import io.wharf.table.index.IndexSize;
+import io.wharf.table.state.DatabaseState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -66,6 +69,18 @@ final class OperationalViews {
                 List.of(Cancellation.callCancellably(() -> LogViews.describeHistory(session, snapshot)));
             case "wharf_streams" ->
                 StreamViews.listStreams(session, snapshot, stream -> isVisible(access, viewer, snapshot, stream));
+            case "wharf_materialized_views" ->
+                streamVisibleTables(access, viewer, snapshot)
+                        .map(TableSnapshot::getDefinition)
+                        .filter(TableDefinition::isMaterializedView)
+                        .map(view -> RefreshViews.describeView(
+                                (DatabaseState) snapshot,
+                                view,
+                                session.database.getDatabase().getHistory().readClockMicros(),
+                                access.ownsObject(
+                                        access.getDatabase().getRelation(snapshot.getCatalog(), view),
+                                        view.schemaName())))
+                        .toList();
             case "wharf_ownership_history" -> Cancellation.callCancellably(() -> LogViews.listTakeovers(session));
             case "wharf_pins" -> {
                 viewer.requireSuperuser("read " + tableName);
@@ -128,7 +143,7 @@ final class OperationalViews {
     private static Stream<TableSnapshot> streamVisibleTables(
             SessionAccess access, Principal viewer, DatabaseSnapshot snapshot) {
         return snapshot.getCatalog().getRelations().stream()
-                .filter(TableDefinition.class::isInstance)
+                .filter(table -> table instanceof TableDefinition && !ViewStates.isStateTable(table))
                 .filter(table -> isVisible(access, viewer, snapshot, table))
                 .map(table -> snapshot.getTable(table.id()));
     }

@@ -17,6 +17,7 @@ import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SequenceDefinition;
 import io.wharf.data.UserObject;
+import io.wharf.data.ViewStates;
 import io.wharf.engine.access.CurrentObjects;
 import io.wharf.engine.access.Principal;
 import io.wharf.engine.access.Securable;
@@ -181,7 +182,7 @@ final class PrivilegeViews {
         }
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
         for (RelationDefinition relation : Iterables.concat(
-                Iterables.filter(catalog.getRelations(), each -> !(each instanceof UserObject)),
+                Iterables.filter(ViewStates.listUserRelations(catalog), each -> !(each instanceof UserObject)),
                 Iterables.filter(RelationIndex.of(catalog).getSequences(), SequenceDefinition::implicit))) {
             addRows(
                     rows,
@@ -205,7 +206,7 @@ final class PrivilegeViews {
             addUnownedRow(rows, objects.getSchema(name), name, ObjectIdentifiers.getSchemaOid(name));
         }
         ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
-        for (RelationDefinition relation : catalog.getRelations()) {
+        for (RelationDefinition relation : ViewStates.listUserRelations(catalog)) {
             addUnownedRow(rows, objects.getRelation(relation), relation.schemaName(), oids.getRelationOid(relation));
         }
         return rows;

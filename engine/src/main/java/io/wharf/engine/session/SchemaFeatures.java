@@ -32,6 +32,9 @@ final class SchemaFeatures {
                 && table.indexes().stream().anyMatch(index -> index.projection() != null)) {
             features.add(FormatFeature.PROJECTIONS);
         }
+        if (relation instanceof TableDefinition table && table.findSchedule() != null) {
+            features.add(FormatFeature.INCREMENTAL_VIEWS);
+        }
         if (relation instanceof TableDefinition table && table.retention() != null) {
             features.add(FormatFeature.ROW_RETENTION);
         }

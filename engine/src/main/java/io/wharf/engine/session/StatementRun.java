@@ -2,6 +2,7 @@ package io.wharf.engine.session;
 
 import io.wharf.common.Cancellation;
 import io.wharf.common.CancellationPoints;
+import io.wharf.common.FormatFeature;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
@@ -23,6 +24,7 @@ import io.wharf.engine.statement.SharedStatement;
 import io.wharf.engine.statement.StatementHandle;
 import io.wharf.engine.transaction.Transaction;
 import io.wharf.engine.transaction.TransactionManager;
+import io.wharf.engine.views.RefreshSession;
 import io.wharf.engine.write.StatementScope;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.binder.BoundStatement;
@@ -84,6 +86,8 @@ final class StatementRun implements StatementScope, SchemaHistory {
     private @Nullable StatementVersions versions;
     private List<PastTable> pastTables = List.of();
     private @Nullable ChangeReads changeReads;
+    private RefreshSession.@Nullable Cycle refreshCycle;
+    private long firstRefreshVersion = Long.MAX_VALUE;
     private List<ChangeAccess.Scan> changeScans = List.of();
     private @Nullable StatementDatabases otherDatabases;
 
@@ -107,6 +111,7 @@ final class StatementRun implements StatementScope, SchemaHistory {
             @Nullable StatementContext batchContext) {
         this.pathFilter = pathFilter;
         this.session = session;
+        this.refreshCycle = session.client.findRefreshCycle();
         this.access = pathFilter.getAccess();
         this.statement = statement;
         this.context =
@@ -119,6 +124,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
     /** Returns a run of this run's batch, with the same cancellation and the same resolution of names. */
     StatementRun createBatchRun(StatementHandle variant, List<@Nullable Object> parameters) {
         return new StatementRun(session, variant, parameters, getCancellation(), pathFilter, context);
+    }
+
+    void setRefreshCycle(RefreshSession.@Nullable Cycle cycle) {
+        refreshCycle = cycle;
+        firstRefreshVersion = Long.MAX_VALUE;
     }
 
     void setOwnerSelector(OwnerSelector selector) {
@@ -245,6 +255,11 @@ final class StatementRun implements StatementScope, SchemaHistory {
             otherDatabases.setBoundStatement(plan.getBoundStatement());
         }
         TableDefinition ownedTable = ownerSelector.findTable(plan, catalog);
+        if (ownedTable != null && ownedTable.findSchedule() != null && !session.client.actsForUser()) {
+            access.createOwnerAccess(ownedTable, catalog)
+                    .getPrincipal()
+                    .requireGroupUsage(session.services.groupName());
+        }
         planContext = ownedTable == null ? context : context.createOwnerContext(ownedTable, catalog);
         CancellationPoints.runCancellable(getCancellation()::throwIfCancelled, () -> {
             plan.getQueries().checkConstants(planContext);
@@ -430,6 +445,21 @@ final class StatementRun implements StatementScope, SchemaHistory {
     @Override
     public Workspace movePosition(Workspace workspace, ChangeAccess.Move move) {
         return getChangeReads().applyMove(workspace, move);
+    }
+
+    @Override
+    public Optional<RefreshSession> openRefreshSession(Workspace workspace) {
+        firstRefreshVersion = Math.min(
+                firstRefreshVersion, (refreshCycle == null ? workspace.getBase() : refreshCycle.state()).getVersion());
+        FormatFeature feature = FormatFeature.INCREMENTAL_VIEWS;
+        String timeZoneName = getSettingValues().getValue(Settings.TIME_ZONE);
+        return session.services
+                        .commitService()
+                        .refreshFormat(feature.getFormatVersion())
+                        .allowsFeature(feature)
+                ? Optional.of(new TransactionRefresh(
+                        transaction.getChangeRanges(), refreshCycle, firstRefreshVersion, timeZoneName))
+                : Optional.empty();
     }
 
     private ChangeReads getChangeReads() {

@@ -10,6 +10,7 @@ import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.table.DataFile;
 import io.wharf.table.MemoryRows;
 import io.wharf.table.Segment;
@@ -42,7 +43,9 @@ final class TableVacuum {
         session.transactions.rejectBlock("VACUUM FULL");
         SchemaCatalog catalog = session.database.getCatalog(true);
         for (var relation : catalog.getRelations()) {
-            if (!(relation instanceof TableDefinition) || !tableIdFilter.test(relation.id())) {
+            if (!(relation instanceof TableDefinition)
+                    || ViewStates.isStateTable(relation)
+                    || !tableIdFilter.test(relation.id())) {
                 continue;
             }
             if (session.getAccess()
@@ -50,6 +53,10 @@ final class TableVacuum {
                             session.getAccess().getDatabase().getRelation(catalog, relation), relation.schemaName())) {
                 var _ = CancellationPoints.runCancellable(
                         session.activeStatement::checkPhase, () -> vacuumUnlessDropped(relation.id()));
+                for (TableDefinition state : ViewStates.listTables(catalog, relation.id())) {
+                    var _ = CancellationPoints.runCancellable(
+                            session.activeStatement::checkPhase, () -> vacuumUnlessDropped(state.id()));
+                }
             } else {
                 session.sendNotice("permission denied to vacuum \"%s\", skipping it".formatted(relation.name()));
             }

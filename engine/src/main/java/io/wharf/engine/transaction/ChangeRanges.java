@@ -75,18 +75,7 @@ public final class ChangeRanges {
             if (startTarget instanceof TablePosition own) {
                 return Optional.ofNullable(own.findState());
             }
-            if (!ChangePositions.needsEarlierRows(position, end.getTableState(key.tableId()))) {
-                return position.getChangeCount() == ChangePositions.EMPTY_TABLE_COUNT
-                        ? Optional.empty()
-                        : Optional.of(end);
-            }
-            PositionStates.PinnedTable table = Cancellation.callCancellably(
-                            () -> database.getDatabase().getPositionStates().acquireTable(end, key),
-                            result ->
-                                    result.ifPresent(pinned -> pinned.release().run()))
-                    .orElseThrow(this::createConflict);
-            retainState(table.state(), table.release());
-            return Optional.of(table.state());
+            return loadPosition(end, key, this::createConflict);
         }
 
         private boolean isCurrent(Workspace workspace) {
@@ -112,6 +101,7 @@ public final class ChangeRanges {
         }
     }
 
+    /** {@code previous} is null unless the move leaves its state without a holder. */
     private record Move(@Nullable ChangePosition previous, TablePosition target) {}
 
     private final SessionDatabase database;
@@ -139,6 +129,26 @@ public final class ChangeRanges {
         return range;
     }
 
+    /**
+     * Returns a state with the table at the position {@code key} of {@code base}, which is not stale. Empty stands for the empty table.
+     * Throws {@code conflict} if the position has moved since, and its rows are gone.
+     */
+    public Optional<DatabaseState> loadPosition(
+            DatabaseState base, ChangePositions.Key key, Supplier<WharfException> conflict) {
+        ChangePosition position = Objects.requireNonNull(base.getPositions().findPosition(key));
+        if (!ChangePositions.needsEarlierRows(position, base.getTableState(key.tableId()))) {
+            return position.getChangeCount() == ChangePositions.EMPTY_TABLE_COUNT
+                    ? Optional.empty()
+                    : Optional.of(base);
+        }
+        PositionStates.PinnedTable table = Cancellation.callCancellably(
+                        () -> database.getDatabase().getPositionStates().acquireTable(base, key),
+                        result -> result.ifPresent(pinned -> pinned.release().run()))
+                .orElseThrow(conflict);
+        retainState(table.state(), table.release());
+        return Optional.of(table.state());
+    }
+
     private static WharfException createPositionError(String holderName, @Nullable ChangePosition position) {
         return (position == null
                         ? new WharfException(
@@ -152,7 +162,8 @@ public final class ChangeRanges {
                 .withHint("Use CREATE OR REPLACE STREAM, with SHOW_INITIAL_ROWS to process all rows again.");
     }
 
-    private synchronized void retainState(DatabaseState state, Runnable release) {
+    /** Runs {@code release}, which unpins {@code state}, at the end of the transaction. */
+    public synchronized void retainState(DatabaseState state, Runnable release) {
         database.getStreamSnapshots().add(state);
         releases.add(release);
         releases.add(() -> database.getStreamSnapshots().remove(state));
@@ -167,11 +178,18 @@ public final class ChangeRanges {
     }
 
     private synchronized Workspace stageMove(Workspace workspace, ChangePositions.Key key, TablePosition target) {
-        movesByKey.put(key, new Move(workspace.getBase().getPositions().findPosition(key), target));
+        ChangePositions positions = workspace.getBase().getPositions();
+        ChangePosition previous = positions.findPosition(key);
+        boolean isShared = previous != null
+                && positions.asMap().entrySet().stream()
+                        .anyMatch(entry -> !entry.getKey().equals(key)
+                                && entry.getKey().tableId() == key.tableId()
+                                && entry.getValue().getVersion() == previous.getVersion());
+        movesByKey.put(key, new Move(isShared ? null : previous, target));
         return workspace.movePosition(key, target);
     }
 
-    private long readClockMicros() {
+    public long readClockMicros() {
         return database.getDatabase().getHistory().readClockMicros();
     }
 

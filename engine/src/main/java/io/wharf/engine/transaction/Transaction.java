@@ -114,6 +114,10 @@ public final class Transaction implements SnapshotHolder {
         return readOnly;
     }
 
+    public boolean isCommitting() {
+        return committing;
+    }
+
     public boolean hasChanges() {
         return workspace != null && workspace.hasChanges();
     }

@@ -180,6 +180,9 @@ public final class LoggedWrite implements LoggedStatement {
         if (rebound) {
             return rerunStatement(before, () -> null, "uses an altered relation");
         }
+        if (write != null && write.table().isMaterializedView()) {
+            return rerunStatement(before, () -> null, "refreshes a materialized view");
+        }
         if (UntracedInputs.mayAffectPlan(statement.getPlan(), catalogChanged)) {
             return rerunStatement(before, () -> null, "reads a system view or the catalog");
         }

@@ -7,6 +7,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.SharedStatement;
+import io.wharf.engine.views.RefreshSession;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.sql.command.ChangeAccess;
 import io.wharf.sql.command.Command;
@@ -15,6 +16,7 @@ import io.wharf.table.state.DatabaseState;
 import io.wharf.table.write.Workspace;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What one execution of a statement needs from its session. The statement may run again on a newer snapshot. */
@@ -52,6 +54,11 @@ public interface StatementScope {
     /** Returns {@code workspace} with {@code move}, which belongs to the last {@link #bindPlan}. */
     default Workspace movePosition(Workspace workspace, ChangeAccess.Move move) {
         throw WharfException.createUnsupported("a stream in this context");
+    }
+
+    /** Returns empty if the cluster's format allows a materialized view neither states nor positions. */
+    default Optional<RefreshSession> openRefreshSession(Workspace workspace) {
+        return Optional.empty();
     }
 
     /** Returns {@code error} of a query on another node, without the values that a view may hide from the user. */

@@ -6,6 +6,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ForeignKey;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.SchemaChange;
 import io.wharf.data.TableReference;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
@@ -16,6 +17,8 @@ import io.wharf.engine.incremental.SnapshotChange;
 import io.wharf.engine.session.FencingExecutor;
 import io.wharf.engine.statement.BoundPlan;
 import io.wharf.engine.statement.CommandQueries;
+import io.wharf.engine.views.RefreshSession;
+import io.wharf.engine.views.ViewRefresh;
 import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.PreparedQuery;
 import io.wharf.executor.QueryExecutor;
@@ -535,9 +538,31 @@ public final class WriteStatement {
                     workspace.getSnapshot().getCatalog(),
                     changed.getSnapshot().getCatalog());
         }
+        RefreshSession refresh = schemaChange != null
+                        && (write == null
+                                ? schemaChange.commandTag().equals(Command.RewriteTable.REFRESH_TAG)
+                                : write.table().isMaterializedView())
+                ? scope.openRefreshSession(workspace).orElse(null)
+                : null;
+        if (write != null && refresh != null) {
+            WriteSplitter.Result result = new ViewRefresh(
+                            refresh,
+                            new RefreshExecution(scope, reservation, executor, splitter),
+                            write,
+                            workspace,
+                            changed)
+                    .refreshView();
+            setOutcome(
+                    WriteOutcome.createForRows(command, write, result.rowCount(), new ReturnedRows(write, List.of())));
+            return result.workspace();
+        }
         if (write == null) {
             Objects.requireNonNull(schemaChange);
             setOutcome(new WriteOutcome(schemaChange.commandTag(), 0, null, schemaChange.notices()));
+            if (refresh != null
+                    && schemaChange.changes().getFirst() instanceof SchemaChange.TruncateTable(long viewId)) {
+                return ViewRefresh.discardStates(changed, viewId, refresh);
+            }
             return command instanceof Command.CloneTable clone
                             && !schemaChange.changes().isEmpty()
                     ? cloneRows(clone, workspace.getSnapshot().getCatalog(), changed)

@@ -9,6 +9,7 @@ import io.wharf.common.cpu.ProcessCpu;
 import io.wharf.connectors.subscription.SubscriptionService;
 import io.wharf.engine.Engine;
 import io.wharf.engine.api.RunningStatement;
+import io.wharf.engine.refresh.RefreshService;
 import io.wharf.pgwire.ProtocolServer;
 import io.wharf.server.node.NodeRuntime;
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class ActivityRecorder implements AutoCloseable {
             ProtocolServer server,
             CommitService commits,
             SubscriptionService subscriptions,
+            RefreshService refreshes,
             NodeRuntime runtime) {
         this.engine = engine;
         this.server = server;
@@ -59,7 +61,8 @@ public final class ActivityRecorder implements AutoCloseable {
                                 : null,
                         commits.getEnvironment().getClusterFormat().allowsFeature(FormatFeature.SUBSCRIPTION_REPORTS)
                                 ? subscriptions.getStoppedSubscriptions()
-                                : List.of())
+                                : List.of(),
+                        refreshes.getFailingViews())
                 .encodeReport());
     }
 
@@ -77,7 +80,8 @@ public final class ActivityRecorder implements AutoCloseable {
     private synchronized NodeReport createReport(
             int httpPort,
             NodeReport.@Nullable Health health,
-            List<SubscriptionService.StoppedSubscription> stoppedSubscriptions) {
+            List<SubscriptionService.StoppedSubscription> stoppedSubscriptions,
+            List<RefreshService.FailingView> failingViews) {
         return new NodeReport(
                 server.getSessionCount(),
                 TimeUnit.NANOSECONDS.toMillis(ProcessCpu.readNodeNanos()),
@@ -86,7 +90,8 @@ public final class ActivityRecorder implements AutoCloseable {
                 selectLongestStatements(engine.listRunningStatements()),
                 httpPort,
                 health,
-                stoppedSubscriptions);
+                stoppedSubscriptions,
+                failingViews);
     }
 
     /** The limit applies to each user, because the rendering node filters by user. */

@@ -1,5 +1,8 @@
 package io.wharf.server.console;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.TreeMultimap;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeRecord;
 import io.wharf.engine.access.Visibility;
@@ -13,7 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Describes each node that does not serve, with its effect and the remedy, each group that refuses work, and each stopped subscription. */
+/** Describes each node that does not serve, with its effect and the remedy, each group that refuses work, each stopped subscription, and each view that is not refreshed. */
 final class ClusterProblems {
     private static final Set<NodeState> CONNECTABLE_STATES = Set.of(NodeState.UP, NodeState.DEGRADED);
 
@@ -58,6 +61,7 @@ final class ClusterProblems {
         }
         addRefusingGroups(sample, visibility, problems);
         addStoppedSubscriptions(sample, visibility, problems);
+        addUnrefreshedViews(sample, runningGroups, visibility, problems);
         return problems;
     }
 
@@ -90,6 +94,27 @@ final class ClusterProblems {
                                 .formatted(subscription.name(), database.name()));
                     }
                 });
+    }
+
+    private static void addUnrefreshedViews(
+            ClusterSample sample, Set<String> runningGroups, Visibility visibility, List<String> problems) {
+        Multimap<String, String> namesByDatabaseId = TreeMultimap.create();
+        sample.reports().values().stream()
+                .flatMap(report -> report.failingViews().stream())
+                .forEach(view -> namesByDatabaseId.put(view.databaseId(), view.name()));
+        for (DatabaseRecord database :
+                Iterables.filter(sample.topology().getLiveDatabases(), visibility::showsDatabase)) {
+            namesByDatabaseId
+                    .get(database.id())
+                    .forEach(name -> problems.add(
+                            "Materialized view %s of database %s fails to refresh. wharf_materialized_views has its error."
+                                    .formatted(name, database.name())));
+            database.refreshGroups().stream()
+                    .filter(groupName -> !runningGroups.contains(groupName))
+                    .forEach(groupName -> problems.add(
+                            "Group %s has no running node, so its materialized views in database %s are not refreshed."
+                                    .formatted(groupName, database.name())));
+        }
     }
 
     private static void addStorageProblems(ConsolePage.StorageRow node, List<String> problems) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.wharf.connectors.subscription.SubscriptionService;
 import io.wharf.engine.api.RunningStatement;
+import io.wharf.engine.refresh.RefreshService;
 import io.wharf.server.node.NodeState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,7 +32,10 @@ record NodeReport(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Health health,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<SubscriptionService.StoppedSubscription> stoppedSubscriptions) {
+        List<SubscriptionService.StoppedSubscription> stoppedSubscriptions,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<RefreshService.FailingView> failingViews) {
     /** Asks for {@link #health}. An earlier release sends an empty request, and refuses a report with that field. */
     static final ByteString HEALTH_REQUEST = ByteString.copyFromUtf8("health");
 

@@ -36,6 +36,7 @@ import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
 import io.wharf.engine.Engine;
 import io.wharf.engine.EngineOptions;
+import io.wharf.engine.refresh.RefreshService;
 import io.wharf.engine.retention.RetentionService;
 import io.wharf.executor.bulk.KeyJoinExecutor;
 import io.wharf.executor.distributed.DistributedWriter;
@@ -237,6 +238,7 @@ public record ComputeNode(
         queryWarmer.serveSamples();
         queryWarmer.replayGroupQueries();
         commits.markWarm();
+        RefreshService refreshes = runtime.addService(engine.startRefreshService());
         if (awaitsSqlPort) {
             runtime.markStarted(() -> NodeState.WAITING);
         }
@@ -250,7 +252,7 @@ public record ComputeNode(
                         clientTls),
                 awaitsSqlPort ? SQL_PORT_TIMEOUT : Duration.ZERO));
         registerMetrics(runtime.getMeterRegistry(), server, commits, tableStorage, logStore);
-        runtime.addService(new ActivityRecorder(engine, server, commits, subscriptions, runtime));
+        runtime.addService(new ActivityRecorder(engine, server, commits, subscriptions, refreshes, runtime));
         ClusterSampler sampler =
                 new ClusterSampler(commits, configuration.storage().witnesses().size());
         engine.supplySystemTable("wharf_node_usage", sampler::listUsageRows);

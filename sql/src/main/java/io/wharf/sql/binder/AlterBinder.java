@@ -180,6 +180,15 @@ final class AlterBinder {
     }
 
     private TableDefinition alterColumns(RelationDefinition relation, List<SchemaSyntax.Alteration> alterations) {
+        if (relation instanceof TableDefinition view
+                && view.isMaterializedView()
+                && alterations.stream().allMatch(SchemaSyntax.StorageParameters.class::isInstance)) {
+            TableDefinition altered = view;
+            for (SchemaSyntax.Alteration change : alterations) {
+                altered = RetentionBinder.applyParameters(altered, (SchemaSyntax.StorageParameters) change);
+            }
+            return altered;
+        }
         if (!(relation instanceof TableDefinition table) || table.isMaterializedView()) {
             throw WharfException.createUnsupported("altering the columns of a view or sequence");
         }

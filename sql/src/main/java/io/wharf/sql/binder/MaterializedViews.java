@@ -3,6 +3,7 @@ package io.wharf.sql.binder;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.Materialization;
+import io.wharf.data.RefreshSchedule;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
@@ -33,7 +34,8 @@ record MaterializedViews(BindContext context) {
             return table.withVariant(new Materialization(
                     context.getZonedLiterals().finishRecording(create.querySql(), create.queryOffset()),
                     context.getRelations().getDependencies().listDependencies(),
-                    create.table().withData()));
+                    create.table().withData(),
+                    null));
         });
     }
 
@@ -42,7 +44,11 @@ record MaterializedViews(BindContext context) {
         DropBinder.checkKind(relation, SchemaSyntax.ObjectKind.MATERIALIZED_VIEW);
         ViewDefinition view = (ViewDefinition) relation.describeAsView();
         TableDefinition table = ((TableDefinition) relation)
-                .withVariant(new Materialization(view.querySql(), view.dependencies(), refresh.withData()));
+                .withVariant(new Materialization(
+                        view.querySql(),
+                        view.dependencies(),
+                        refresh.withData(),
+                        ((TableDefinition) relation).findSchedule()));
         List<SchemaChange> changes = new ArrayList<>(List.of(new SchemaChange.TruncateTable(table.id())));
         if (!table.equals(relation)) {
             changes.add(new SchemaChange.AlterRelation(table));
@@ -57,6 +63,21 @@ record MaterializedViews(BindContext context) {
                                 List.of(),
                                 context.getRelations().expandAsOwner(view)))
                 : change;
+    }
+
+    /** Returns {@code table} with the schedule of {@code change}. The RESET of either parameter removes it. */
+    static TableDefinition applyParameters(TableDefinition table, SchemaSyntax.StorageParameters change) {
+        if (!(table.variant() instanceof Materialization materialization)
+                || !RefreshSchedule.PARAMETERS.containsAll(change.values().keySet())) {
+            throw new WharfException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "%s and %s are the parameters of a materialized view, which has no retention period"
+                            .formatted(RefreshSchedule.LAG_PARAMETER, RefreshSchedule.GROUP_PARAMETER));
+        }
+        return table.withVariant(materialization.withSchedule(
+                change.values().isEmpty()
+                        ? null
+                        : RefreshSchedule.applyParameters(materialization.schedule(), change.values())));
     }
 
     /** Throws 55000 if the bound statement would read a materialized view that has no data. */

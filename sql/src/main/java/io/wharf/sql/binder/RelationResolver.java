@@ -13,6 +13,7 @@ import io.wharf.data.SequenceDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -399,6 +400,10 @@ final class RelationResolver {
         }
         rejectOtherDatabase(name);
         String schemaName = name.getQualifier();
+        if (ViewStates.SCHEMA_NAME.equals(schemaName)) {
+            throw context.createError(
+                    SqlState.INVALID_SCHEMA_NAME, "schema \"" + schemaName + "\" does not exist", name.offset());
+        }
         if (schemaName == null || !SystemCatalog.isTemporarySchema(schemaName)) {
             return schemaName;
         }

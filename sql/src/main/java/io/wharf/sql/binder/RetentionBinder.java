@@ -8,6 +8,7 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.Interval;
+import io.wharf.data.RefreshSchedule;
 import io.wharf.data.Retentions;
 import io.wharf.data.RowRetention;
 import io.wharf.data.SqlType;
@@ -20,6 +21,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Binds the storage parameters that declare a {@link RowRetention}. */
 final class RetentionBinder {
@@ -33,6 +35,10 @@ final class RetentionBinder {
 
     /** Returns {@code table} with the parameters of {@code change}. The RESET of the column or the period removes the declaration. */
     static TableDefinition applyParameters(TableDefinition table, SchemaSyntax.StorageParameters change) {
+        if (Stream.concat(change.values().keySet().stream(), change.resetNames().stream())
+                .anyMatch(RefreshSchedule.PARAMETERS::contains)) {
+            return MaterializedViews.applyParameters(table, change);
+        }
         Map<String, String> values = change.values();
         RowRetention previous = table.retention();
         if (change.resetNames().contains(COLUMN_PARAMETER)

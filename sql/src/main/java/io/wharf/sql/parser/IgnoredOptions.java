@@ -4,6 +4,7 @@ import com.google.common.collect.Range;
 import com.google.common.primitives.Doubles;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.RefreshSchedule;
 import io.wharf.data.RowRetention;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.SchemaSyntax;
@@ -60,14 +61,15 @@ final class IgnoredOptions {
         return byteCount == 0 || (byteCount >= 128L << 10 && byteCount <= 16L << 30);
     }
 
-    /** Parses the parenthesized list after WITH, SET or RESET, and returns the parameters of a retention, which alone have an effect. */
+    /** Parses the parenthesized list after WITH, SET or RESET, and returns the parameters of a retention or a refresh schedule, which alone have an effect. */
     static SchemaSyntax.StorageParameters parseStorageParameters(TokenStream tokens, boolean isReset) {
         Set<List<String>> names = new HashSet<>();
         Map<String, String> values = new HashMap<>();
         tokens.parseParenthesizedList(() -> {
             QualifiedName qualifiedName = tokens.parseQualifiedName();
             String name = qualifiedName.getLastPart();
-            boolean hasEffect = RowRetention.PARAMETERS.contains(name) && qualifiedName.getQualifier() == null;
+            boolean hasEffect = (RowRetention.PARAMETERS.contains(name) || RefreshSchedule.PARAMETERS.contains(name))
+                    && qualifiedName.getQualifier() == null;
             if (!hasEffect && !name.equals("fillfactor") && !name.startsWith("autovacuum_")) {
                 WharfException error = tokens.createUnsupported("storage parameter \"" + name + "\"");
                 throw name.matches(".*(retention|ttl|expir).*")

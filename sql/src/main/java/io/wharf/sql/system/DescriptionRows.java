@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.wharf.data.CommentKey;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.SchemaCatalog;
+import io.wharf.data.ViewStates;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +42,7 @@ final class DescriptionRows {
         Map<List<?>, Object> classOids = indexOids(classRows, "relnamespace", "relname");
         Map<List<?>, Object> constraintOids = indexOids(constraintRows, "conrelid", "conname");
         for (RelationDefinition relation :
-                Iterables.filter(catalog.getRelations(), each -> schemaFilter.test(each.schemaName()))) {
+                Iterables.filter(ViewStates.listUserRelations(catalog), each -> schemaFilter.test(each.schemaName()))) {
             long oid = oids.getRelationOid(relation);
             relation.comments()
                     .forEach((columnId, text) -> addRow(

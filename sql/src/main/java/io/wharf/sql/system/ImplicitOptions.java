@@ -12,6 +12,7 @@ import io.wharf.data.RowPolicy;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.ViewDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.sql.ast.QuerySyntax;
 import io.wharf.sql.ast.TableSyntax;
 import io.wharf.sql.parser.BodyNames;
@@ -34,7 +35,7 @@ final class ImplicitOptions {
 
     ImplicitOptions(SchemaCatalog catalog) {
         this.catalog = catalog;
-        List<RelationDefinition> relations = catalog.getRelations().stream()
+        List<RelationDefinition> relations = ViewStates.listUserRelations(catalog).stream()
                 .filter(relation -> !SystemCatalog.isTemporarySchema(relation.schemaName()))
                 .toList();
         boolean hasFunctions = relations.stream().anyMatch(FunctionDefinition.class::isInstance);

@@ -13,6 +13,7 @@ import io.wharf.data.TableReference;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
+import io.wharf.data.ViewStates;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -63,7 +64,7 @@ public final class ObjectIdentifiers {
 
     public ObjectIdentifiers(SchemaCatalog catalog) {
         relations = Stream.concat(SystemCatalog.getRelations().stream(), catalog.getRelations().stream())
-                .filter(relation -> !(relation instanceof UserObject))
+                .filter(relation -> !(relation instanceof UserObject) && !ViewStates.isStateTable(relation))
                 .map(relation -> PartitionRows.inheritConstraints(catalog, relation))
                 .sorted(Comparator.comparingLong(RelationDefinition::id))
                 .toList();

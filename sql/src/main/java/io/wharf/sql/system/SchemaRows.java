@@ -16,6 +16,7 @@ import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
 import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.sql.parser.Keywords;
 import io.wharf.sql.parser.Parser;
 import io.wharf.sql.parser.SequenceReferences;
@@ -131,6 +132,9 @@ final class SchemaRows {
                 classRow.put("reloptions", options);
             }
         }
+        if (relation instanceof TableDefinition table && table.findSchedule() != null) {
+            classRow.put("reloptions", table.findSchedule().formatParameters());
+        }
         if (relation instanceof TableDefinition table && table.retention() != null) {
             classRow.put("reloptions", table.retention().formatParameters(table));
         }
@@ -161,7 +165,7 @@ final class SchemaRows {
         }
         if (tableName.equals("pg_depend")) {
             DependencyRows dependencies = new DependencyRows(catalog, oids);
-            catalog.getRelations().stream()
+            ViewStates.listUserRelations(catalog).stream()
                     .filter(relation -> isListed(relation.schemaName()))
                     .map(relation -> PartitionRows.inheritConstraints(catalog, relation))
                     .forEach(dependencies::addRelation);

@@ -8,6 +8,7 @@ import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.UserObject;
 import io.wharf.data.ViewDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.sql.ast.ExpressionSyntax;
 import io.wharf.sql.ast.QualifiedName;
 import io.wharf.sql.ast.QuerySyntax;
@@ -186,7 +187,8 @@ public final class SystemCatalog {
     public static Optional<RelationDefinition> findRelation(SchemaCatalog catalog, String schemaName, String name) {
         return isSystemSchema(schemaName)
                 ? Optional.ofNullable(RELATIONS.get(schemaName + "." + name))
-                : catalog.findRelation(schemaName, name).filter(relation -> !(relation instanceof UserObject));
+                : catalog.findRelation(schemaName, name)
+                        .filter(relation -> !(relation instanceof UserObject) && !ViewStates.isStateTable(relation));
     }
 
     /** Returns the relation that an unqualified name means. {@code pg_catalog} comes first unless the path lists it. */

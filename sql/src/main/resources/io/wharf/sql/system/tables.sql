@@ -122,6 +122,10 @@ CREATE TABLE wharf_history (retention interval, oldest_version bigint, current_v
 CREATE TABLE wharf_streams (
     schema_name text, stream_name text, table_schema text, table_name text, append_only boolean, retention interval,
     position_version bigint, position_time timestamptz, has_changes boolean, lag interval, stale boolean, stale_after timestamptz);
+CREATE TABLE wharf_materialized_views (
+    schema_name text, view_name text, target_lag interval, compute_group text, refresh_mode text, full_reason text,
+    refresh_count bigint, refresh_duration interval, changed_rows bigint, source_version bigint, source_time timestamptz,
+    has_changes boolean, lag interval, failure_count bigint, failure_time timestamptz, last_error text);
 CREATE TABLE wharf_pins (node_id text, database_name name, standing_version bigint, held_versions bigint[]);
 CREATE TABLE wharf_table_storage (
     schema_name name, table_name name, live_rows bigint DEFAULT 0, deleted_rows bigint DEFAULT 0,

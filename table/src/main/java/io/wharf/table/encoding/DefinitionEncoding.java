@@ -9,6 +9,7 @@ import io.wharf.data.CommentKey;
 import io.wharf.data.Identity;
 import io.wharf.data.Interval;
 import io.wharf.data.Materialization;
+import io.wharf.data.RefreshSchedule;
 import io.wharf.data.RelationDefinition;
 import io.wharf.data.RowRetention;
 import io.wharf.data.SchemaChange;
@@ -111,7 +112,13 @@ public final class DefinitionEncoding {
                         table.getQuery().getDependenciesList().stream()
                                 .map(DefinitionEncoding::decodeDependency)
                                 .toList(),
-                        table.getIsPopulated())
+                        table.getIsPopulated(),
+                        table.hasRefreshSchedule()
+                                ? new RefreshSchedule(
+                                        Duration.ofMillis(
+                                                table.getRefreshSchedule().getTargetLagMillis()),
+                                        table.getRefreshSchedule().getGroupName())
+                                : null)
                 : null;
     }
 
@@ -179,10 +186,16 @@ public final class DefinitionEncoding {
         }
         switch (table.variant()) {
             case null -> {}
-            case Materialization materialization ->
+            case Materialization materialization -> {
                 encodeView(
                         (ViewDefinition) table.describeAsView(),
                         builder.setIsPopulated(materialization.isPopulated()).getQueryBuilder());
+                if (materialization.schedule() instanceof RefreshSchedule(Duration targetLag, String groupName)) {
+                    builder.getRefreshScheduleBuilder()
+                            .setTargetLagMillis(targetLag.toMillis())
+                            .setGroupName(groupName);
+                }
+            }
             case TableVariant.PartitionKey key ->
                 builder.getPartitionKeyBuilder().setColumnId(key.columnId()).setIsRange(key.isRange());
             case TableVariant.Partition partition -> {

@@ -90,7 +90,9 @@ public final class ChangePositions {
         }
         return edit.getIsMaintenance()
                 ? current.equals(edit.getExpected())
-                : current.getChangeCount() == edit.getExpected().getChangeCount();
+                : current.getChangeCount() == edit.getExpected().getChangeCount()
+                        && current.getRefresh().getRefreshCount()
+                                == edit.getExpected().getRefresh().getRefreshCount();
     }
 
     /** Returns whether {@code edit} lacks an image although the log may be trimmed beyond its version. {@code table} precedes its commit. */

@@ -5,6 +5,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.table.DataFile;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
@@ -429,15 +430,25 @@ public final class DatabaseState implements DatabaseSnapshot {
                 withTable(getTableState(tableId).removeAllRows().countChange());
             case SchemaChange.DropRelation(long relationId) ->
                 new DatabaseState(
-                        scope,
-                        catalog,
-                        tables.minus(relationId),
-                        sizes.replaceTree(getTree(relationId), SegmentTree.EMPTY)
-                                .replaceProjections(getProjections(relationId), TableProjections.NONE)
-                                .addMetadataBytes(-computeIndexHeapBytes(relationId)),
-                        positions.removeRelation(relationId));
+                                scope,
+                                catalog,
+                                tables.minus(relationId),
+                                sizes.replaceTree(getTree(relationId), SegmentTree.EMPTY)
+                                        .replaceProjections(getProjections(relationId), TableProjections.NONE)
+                                        .addMetadataBytes(-computeIndexHeapBytes(relationId)),
+                                positions.removeRelation(relationId))
+                        .dropViewStates(relationId);
             default -> this;
         };
+    }
+
+    private DatabaseState dropViewStates(long viewId) {
+        DatabaseState state = this;
+        for (TableDefinition table : ViewStates.listTables(catalog, viewId)) {
+            SchemaChange drop = new SchemaChange.DropRelation(table.id());
+            state = state.withCatalog(state.catalog.applyChange(drop)).applyToTables(drop);
+        }
+        return state;
     }
 
     /** Returns the share of one table in {@link #getTailBytes()}, or 0 if there is no such table. */

@@ -22,6 +22,7 @@ import io.wharf.data.TableReference;
 import io.wharf.data.TypeDefinition;
 import io.wharf.data.TypeKind;
 import io.wharf.data.ViewDefinition;
+import io.wharf.data.ViewStates;
 import io.wharf.table.ColumnLists;
 import io.wharf.table.encoding.DefinitionEncoding;
 import java.util.Collection;
@@ -221,7 +222,9 @@ public final class PersistentCatalog implements SchemaCatalog {
     }
 
     public PersistentCatalog addRelation(RelationDefinition relation, long definitionVersion) {
-        checkSchemaExists(relation.schemaName());
+        if (!ViewStates.isStateTable(relation)) {
+            checkSchemaExists(relation.schemaName());
+        }
         if (relation instanceof TableDefinition table) {
             ColumnLists.listKeyColumns(table).forEach(column -> checkKeyType(column.type()));
         }

@@ -13,6 +13,7 @@ import io.wharf.data.SchemaCatalog;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TableReference;
+import io.wharf.data.ViewStates;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.RowIdSpace;
@@ -227,7 +228,11 @@ public final class Workspace {
                 case SchemaChange.CreateRelation(TableDefinition table) ->
                     staged.plus(table.id(), StagedTable.REPLACED);
                 case SchemaChange.TruncateTable(long tableId) -> staged.plus(tableId, StagedTable.REPLACED);
-                case SchemaChange.DropRelation(long relationId) -> staged.minus(relationId);
+                case SchemaChange.DropRelation(long relationId) ->
+                    staged.minus(relationId)
+                            .minusAll(ViewStates.listTables(view.getCatalog(), relationId).stream()
+                                    .map(TableDefinition::id)
+                                    .toList());
                 case SchemaChange.AlterRelation(TableDefinition table) -> {
                     checkAddedConstraints(view.findTableState(table.id()), newView.findTableState(table.id()));
                     yield staged.plus(table.id(), staged.getOrDefault(table.id(), StagedTable.UNCHANGED));
