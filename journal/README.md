@@ -51,6 +51,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [The roofline of a commit](ingest-roofline.md)
 - [One plan for what applications send](shared-plans.md)
 - [Point writes in every form](point-writes.md)
+- [Upserts of hot keys from several nodes](contended-writes.md)
 - [Bulk writes: COPY and MERGE](bulk-writes.md)
 - [The key join and the paged Parquet layout](key-join.md)
 - [Distributed writes](distributed-writes.md)

@@ -58,7 +58,7 @@ The CPU of a single lookup is mostly that of the statement and of idle nodes, an
 ## What remains
 
 - A new random key costs a filter page of each run once the filters exceed a quarter of the heap. That is about 20 us for each run, and was not measured at such a size.
-- The runs are searched after the files, which adds up to three round trips for an updated row whose pages are not cached.
+- Outside searches of 16 to 4,096 keys with mostly cached filters, the runs are searched after the files, which adds up to three round trips for an updated row whose pages are not cached.
 - Each delete file that is not yet folded adds a page to the test of a mask.
 - A distributed `MERGE` on random keys sorts its inputs or reads the target in each part, and its parts have no runs. Its scaling with nodes was not measured.
 - `RemoteKeyIndex`, `KeyIndexReader` and `AbsentCodes` serve only the files of earlier formats, and can go once those need not be fast.

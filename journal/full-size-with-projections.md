@@ -64,4 +64,4 @@ The same cluster, from a clone of the loaded table. No answer was wrong, and das
 The test had two ingest nodes on 16 busy cores of one machine, caches of 15 MB, and `--data-set day --rows 20000000 --multiple 1.5 --update-percent 80 --query-factor 0.005`.
 In one run each, the upserts' p99 was 970 ms without the limit and 1,400 ms with it. The waits of tens of seconds did not occur there, so the cause is still open. With cached rows at 1x, the p99 was under 100 ms.
 
-To try: run only the conflicting rows of a batch again, or send contended batches to one node. Then find which part of a catch-up round grows with 18,000 changed old rows a second.
+Both causes were [later confirmed and removed](contended-writes.md).

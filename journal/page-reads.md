@@ -25,6 +25,9 @@ A request has up to 32 ranges, because one thread reads them in sequence: 500 wo
 The reader prefers a replica that gets a request anyway. It avoids one whose oldest request or last reply is over twice as late as
 another's, plus 10 ms.
 
+A read of many pages is as slow as its slowest node. With at least three requests, it is therefore hedged: if half of them are answered after t,
+the others go to another replica at 2t + 1 ms, and later to the third. The gain was not measured by itself.
+
 ## Measurements
 
 `PageReadBenchmark`: CPU time of the client and three storage nodes in one process, for a random page of 4 KiB in 500 objects. Three rounds on

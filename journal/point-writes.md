@@ -67,7 +67,7 @@ The machine could not run 20x: it reached 610,000 rows/s, at 4.2 µs a row on th
 ## Two nodes on the same keys
 
 The node with the smaller batch finishes first and wins each round. The other's batch grows until it obtains a reservation.
-`ConflictBackoff` makes them alternate.
+A backoff made them alternate, until [ordered reservations](contended-writes.md) replaced it.
 
 | | Without | With | One node |
 |---|---|---|---|
@@ -78,4 +78,4 @@ The node with the smaller batch finishes first and wins each round. The other's 
 
 So two nodes remain up to about 15% slower than one with few clients. Forwarding statements to one node would remove that, but
 needs their sessions' settings and privileges there. Reservations without a cooldown would cost a round trip in each cycle,
-and let one group hold a table all the time. Neither was built.
+and let one group hold a table all the time. Neither was built then.
