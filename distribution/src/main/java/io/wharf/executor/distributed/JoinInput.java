@@ -68,15 +68,21 @@ record JoinInput(Plan plan, Expression key) {
         return conjuncts.isEmpty() ? plan : new Plan.Filter(plan, Expressions.combineConjuncts(conjuncts));
     }
 
-    /** Returns whether pruning keeps each of about {@code rangeCount} key ranges near its share of the rows. */
-    boolean isClustered(int rangeCount, PartPlanner planner) {
+    /**
+     * Returns whether pruning keeps each of about {@code rangeCount} key ranges near its share of the rows, or below its share of the
+     * {@code otherRowCount} rows of the other input. So a few files that span all keys do not make a smaller input unclustered.
+     */
+    boolean isClustered(int rangeCount, long otherRowCount, PartPlanner planner) {
         int fileCount = listFileStarts(planner).size();
         if (fileCount == 0) {
             return false;
         }
         int testedCount = Math.min(fileCount, Math.max(rangeCount, MIN_TESTED_RANGE_COUNT));
         List<Expression.Constant> boundaries = chooseBoundaries(List.of(this), testedCount, planner);
-        long maxRowCount = MAX_READ_AMPLIFICATION * planner.countRows(plan) / testedCount;
+        long rowCount = planner.countRows(plan);
+        long maxRowCount = Math.max(
+                MAX_READ_AMPLIFICATION * rowCount / testedCount,
+                Math.min(rowCount / MIN_TESTED_RANGE_COUNT, otherRowCount / rangeCount));
         return IntStream.rangeClosed(0, boundaries.size())
                 .allMatch(index -> planner.countRows(selectRange(boundaries, index)) <= maxRowCount);
     }

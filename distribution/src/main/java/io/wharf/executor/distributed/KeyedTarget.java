@@ -22,7 +22,7 @@ record KeyedTarget(KeyedWrite write, TableStorage storage) {
     int countParts(JoinInput input, long sourceRowCount, PartPlanner planner) {
         long targetRowCount = planner.countRows(input.plan());
         int sparseCount = planner.countSparseParts(sourceRowCount);
-        if (input.isClustered(Math.max(sparseCount, planner.countParts(targetRowCount, 0)), planner)) {
+        if (input.isClustered(Math.max(sparseCount, planner.countParts(targetRowCount, 0)), 0, planner)) {
             return sourceRowCount <= targetRowCount / MIN_CLUSTERED_ROWS_PER_KEY ? sparseCount : 0;
         }
         if (sourceRowCount <= targetRowCount / MIN_UNCLUSTERED_ROWS_PER_KEY) {

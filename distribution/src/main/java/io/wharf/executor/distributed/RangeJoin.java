@@ -26,8 +26,8 @@ final class RangeJoin {
     /** An input with at most this fraction of the other's rows is read by every part instead of being sorted. */
     private static final int SMALL_INPUT_DIVISOR = 8;
 
-    /** Each task that sorts only the matching rows holds all keys of the other input. Those may have the rows of this many small parts. */
-    private static final int MAX_FILTER_PART_COUNT = 4;
+    /** It also has at most this multiple of the rows of the smallest distributed write, since each part would be as large as it. */
+    private static final int MAX_SMALL_INPUT_FACTOR = 4;
 
     private static final Set<TypeKind> KEY_KINDS = Set.of(
             TypeKind.SMALLINT,
@@ -98,14 +98,14 @@ final class RangeJoin {
                 leftRowCount,
                 searchesTarget && targetIsLeft
                         ? Access.SEARCHED
-                        : chooseAccess(leftInput, leftRowCount <= rightRowCount / SMALL_INPUT_DIVISOR, planner),
+                        : chooseAccess(leftInput, leftRowCount, rightRowCount, planner),
                 join.kind() == Plan.JoinKind.LEFT || join.kind() == Plan.JoinKind.FULL);
         this.right = new Side(
                 rightInput,
                 rightRowCount,
                 searchesTarget && !targetIsLeft
                         ? Access.SEARCHED
-                        : chooseAccess(rightInput, rightRowCount <= leftRowCount / SMALL_INPUT_DIVISOR, planner),
+                        : chooseAccess(rightInput, rightRowCount, leftRowCount, planner),
                 join.kind() == Plan.JoinKind.RIGHT || join.kind() == Plan.JoinKind.FULL);
     }
 
@@ -205,15 +205,22 @@ final class RangeJoin {
     }
 
     /** An input whose rows could differ between two runs is stored, so that all parts see the same rows. */
-    private Access chooseAccess(JoinInput input, boolean isSmall, PartPlanner planner) {
+    private Access chooseAccess(JoinInput input, long rowCount, long otherRowCount, PartPlanner planner) {
         if (!PlanFragments.isRepeatableTree(input.plan())) {
             return Access.SORTED;
         }
         // If the target is searched, the source alone supplies the boundaries, which are the starts of its files.
-        if (input.isClustered(rangeCount, planner) && (!searchesTarget || input.countFiles(planner) >= rangeCount)) {
+        if (input.isClustered(rangeCount, searchesTarget ? 0 : otherRowCount, planner)
+                && (!searchesTarget || input.countFiles(planner) >= rangeCount)) {
             return Access.CLUSTERED;
         }
-        return isSmall && !searchesTarget ? Access.REPEATED : Access.SORTED;
+        return isSmall(rowCount, otherRowCount, planner) && !searchesTarget ? Access.REPEATED : Access.SORTED;
+    }
+
+    /** Returns whether each task may read all {@code rowCount} rows of an input. */
+    private static boolean isSmall(long rowCount, long otherRowCount, PartPlanner planner) {
+        return rowCount <= otherRowCount / SMALL_INPUT_DIVISOR
+                && rowCount / MAX_SMALL_INPUT_FACTOR <= planner.minRowCount();
     }
 
     /** The conditions of a cross join may be above the input, so storing it could store the whole product. */
@@ -237,11 +244,7 @@ final class RangeJoin {
             return side;
         }
         Plan rows = side.input.plan();
-        if (smaller != null
-                && !side.preserved
-                && smaller.rowCount <= side.rowCount / SMALL_INPUT_DIVISOR
-                && smaller.rowCount
-                        <= MAX_FILTER_PART_COUNT * sorter.getPlanner().minRowCount()) {
+        if (smaller != null && !side.preserved && isSmall(smaller.rowCount, side.rowCount, sorter.getPlanner())) {
             Plan keys = new Plan.Project(smaller.input.plan(), List.of(createKeyAssignment(smaller)));
             rows = new Plan.Filter(
                     rows,

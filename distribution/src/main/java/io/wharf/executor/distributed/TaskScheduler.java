@@ -169,6 +169,10 @@ final class TaskScheduler {
 
         /** Returns a task whose attempts are all overdue, and all on other nodes than {@code nodeId}. */
         private Optional<Integer> findStraggler(String nodeId) {
+            // Tasks that are all slow are large, and their copies would only double the work.
+            if (durationsNanos.isEmpty() && tasks.size() > 1) {
+                return Optional.empty();
+            }
             long minTimeoutNanos = settings.minStragglerTimeout().toNanos();
             long timeoutNanos = durationsNanos.isEmpty()
                     ? STRAGGLER_FACTOR * minTimeoutNanos

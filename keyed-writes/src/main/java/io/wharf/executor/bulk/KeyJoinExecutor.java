@@ -57,11 +57,11 @@ public final class KeyJoinExecutor implements AutoCloseable {
 
     private static final int MAX_SMALL_SOURCE_ROW_COUNT = 2_000_000;
 
-    /** With a source of this part of the target's rows, a scan of the target costs more than waiting for a permit. */
-    private static final int MIN_TARGET_ROWS_PER_SPARSE_ROW = 100;
+    /** A join waits for a permit about as long as the general executor would take for its target. */
+    private static final long TARGET_ROWS_PER_WAITED_MILLI = 1000;
 
     /** The holder of a permit may be waiting for the write admission that the waiter holds. */
-    private static final Duration SPARSE_JOIN_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_PERMIT_TIMEOUT = Duration.ofMinutes(1);
 
     private static final Duration PERMIT_POLL_PERIOD = Duration.ofMillis(10);
 
@@ -173,22 +173,23 @@ public final class KeyJoinExecutor implements AutoCloseable {
                 : null;
     }
 
-    /** Returns null if the node already runs the equivalent of {@link #MAX_RUNNING_COUNT} large joins, or the memory pool has no room for another. */
+    /** Returns null if the node already runs the equivalent of {@link #MAX_RUNNING_COUNT} large joins, or the memory pool has no room for another, until a timeout. */
     @Nullable
     RowStream tryStartJoin(MergeOperator merge, Supplier<PreparedQuery> sourceQuery, ExecutionContext context) {
         long targetRowCount =
                 context.snapshot().getTable(merge.getTarget().table().id()).getRowCount();
         long sourceRowCount = countSourceRows(merge, context.snapshot());
         int permitCount = countPermits(merge, sourceRowCount, targetRowCount);
-        boolean isSparse = sourceRowCount <= targetRowCount / MIN_TARGET_ROWS_PER_SPARSE_ROW;
-        if (!tryAcquirePermits(permitCount, isSparse ? SPARSE_JOIN_TIMEOUT : Duration.ZERO, context)) {
-            return null;
-        }
         long maxWindowBytes = Math.max(1, settings.maxWindowBytes * permitCount / SMALL_JOIN_DIVISOR);
         long windowBytes = WINDOWS_PER_QUERY * maxWindowBytes;
-        if (!memory.tryAcquireBytes(windowBytes, Long.MAX_VALUE)) {
-            permits.release(permitCount);
-            return null;
+        long timeoutMillis = Math.min(MAX_PERMIT_TIMEOUT.toMillis(), targetRowCount / TARGET_ROWS_PER_WAITED_MILLI);
+        long endNanos = System.nanoTime() + Duration.ofMillis(timeoutMillis).toNanos();
+        while (!tryAcquirePermits(permitCount, windowBytes)) {
+            context.cancellation().throwIfCancelled();
+            if (System.nanoTime() - endNanos >= 0) {
+                return null;
+            }
+            Uninterruptibles.sleepUninterruptibly(PERMIT_POLL_PERIOD);
         }
         Runnable releaseJoin = () -> {
             memory.addBytes(-windowBytes);
@@ -205,16 +206,13 @@ public final class KeyJoinExecutor implements AutoCloseable {
         }
     }
 
-    private boolean tryAcquirePermits(int permitCount, Duration timeout, ExecutionContext context) {
-        long endNanos = System.nanoTime() + timeout.toNanos();
-        while (!permits.tryAcquire(permitCount)) {
-            context.cancellation().throwIfCancelled();
-            if (System.nanoTime() - endNanos >= 0) {
-                return false;
-            }
-            Uninterruptibles.sleepUninterruptibly(PERMIT_POLL_PERIOD);
+    private boolean tryAcquirePermits(int permitCount, long windowBytes) {
+        if (!permits.tryAcquire(permitCount)) {
+            return false;
         }
-        return true;
+        boolean hasMemory = memory.tryAcquireBytes(windowBytes, Long.MAX_VALUE);
+        permits.release(hasMemory ? 0 : permitCount);
+        return hasMemory;
     }
 
     /** Returns the rows that the source scans, or the greatest long if it has other inputs. */

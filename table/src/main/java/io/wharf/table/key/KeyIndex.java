@@ -2,6 +2,7 @@ package io.wharf.table.key;
 
 import io.wharf.data.vector.BytesVector;
 import io.wharf.table.encoding.CheckedBuffer;
+import it.unimi.dsi.fastutil.longs.LongIntBiConsumer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -92,6 +93,17 @@ public final class KeyIndex {
                 }
             }
         };
+    }
+
+    /** Passes the code and the position of each key in {@code range} to {@code consumer}. The codes are not hashes. */
+    public void visitEntries(KeyRange range, LongIntBiConsumer consumer) {
+        for (int entry = findFirstEntry(range.lowerHigh()); entry < size(); entry++) {
+            long code = getCode(entry);
+            if (code > range.upperHigh()) {
+                return;
+            }
+            consumer.accept(code, getPosition(entry));
+        }
     }
 
     /** Passes to {@code consumer} each pending rank in {@code [fromRank, toRank)} that the Bloom filter does not exclude. */

@@ -9,6 +9,9 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A growing list of index entries in the heap. */
@@ -16,14 +19,19 @@ public final class EntryBuffer {
     /** An entry's offset and row id, and the arrays that sort it. */
     public static final int ENTRY_OVERHEAD_BYTES = 48;
 
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int CURSOR_BLOCK_SIZE = 256;
+
+    /** A word can be read at the end of the last key. */
     private byte[] keyBytes = {};
+
     private final IntArrayList keyOffsets = IntArrayList.of(0);
     private final LongArrayList rowIds = new LongArrayList();
 
     /** Adds the first {@code keyLength} bytes of {@code key}, a stored key. */
     public void addEntry(byte[] key, int keyLength, long rowId) {
         int offset = keyOffsets.topInt();
-        keyBytes = ByteArrays.grow(keyBytes, offset + keyLength, offset);
+        keyBytes = ByteArrays.grow(keyBytes, offset + keyLength + Long.BYTES, offset);
         System.arraycopy(key, 0, keyBytes, offset, keyLength);
         keyOffsets.add(offset + keyLength);
         rowIds.add(rowId);
@@ -75,7 +83,9 @@ public final class EntryBuffer {
     /** Returns the entries by key. Those with equal keys stay in the order in which they were added. */
     public EntryCursor sortEntries() {
         int[] order = Indexes.createRange(0, size());
-        sortRange(new long[order.length], order, 0, order.length, 0);
+        long[] words = new long[order.length];
+        loadWords(words, order, 0, order.length, 0);
+        sortRange(words, order, 0, order.length, 0);
         return openCursor(order);
     }
 
@@ -89,34 +99,51 @@ public final class EntryBuffer {
         return openCursor(IntArrays.reverse(Indexes.createRange(0, size())));
     }
 
-    /** Sorts keys that agree in their first {@code depth} bytes. No key is a prefix of another, so zeros can pad them. */
+    /** Sorts keys that agree in their first {@code depth} bytes, whose next ones {@code words} has. */
     private void sortRange(long[] words, int[] order, int fromIndex, int toIndex, int depth) {
-        byte[] keys = keyBytes;
-        int[] offsets = keyOffsets.elements();
-        boolean hasMoreBytes = false;
-        for (int index = fromIndex; index < toIndex; index++) {
-            int start = offsets[order[index]] + depth;
-            int end = offsets[order[index] + 1];
-            long word = 0;
-            for (int position = start; position < start + Long.BYTES; position++) {
-                word = word << Byte.SIZE | (position < end ? Byte.toUnsignedLong(keys[position]) : 0);
-            }
-            words[index] = word ^ Long.MIN_VALUE;
-            hasMoreBytes |= end - start > Long.BYTES;
-        }
         RadixSort.sortPairs(words, order, fromIndex, toIndex);
-        for (int tieStart = fromIndex, index = fromIndex + 1; hasMoreBytes && index <= toIndex; index++) {
+        IntArrayList tieBounds = new IntArrayList(0);
+        for (int tieStart = fromIndex, index = fromIndex + 1; index <= toIndex; index++) {
             if (index == toIndex || words[index] != words[tieStart]) {
                 if (index - tieStart > 1) {
-                    sortRange(words, order, tieStart, index, depth + Long.BYTES);
+                    tieBounds.add(tieStart);
+                    tieBounds.add(index);
                 }
                 tieStart = index;
             }
+        }
+        int nextDepth = depth + Long.BYTES;
+        // Loads that no sort separates overlap their cache misses.
+        for (int index = 0; index < tieBounds.size(); index += 2) {
+            loadWords(words, order, tieBounds.getInt(index), tieBounds.getInt(index + 1), nextDepth);
+        }
+        for (int index = 0; index < tieBounds.size(); index += 2) {
+            int entry = order[tieBounds.getInt(index)];
+            // No key is a prefix of another, so the keys are equal if one has ended.
+            if (keyOffsets.getInt(entry + 1) - keyOffsets.getInt(entry) > nextDepth) {
+                sortRange(words, order, tieBounds.getInt(index), tieBounds.getInt(index + 1), nextDepth);
+            }
+        }
+    }
+
+    /** Sets {@code words} to the 8 bytes of each key from {@code depth} on, padded with zeros, in signed order. */
+    private void loadWords(long[] words, int[] order, int fromIndex, int toIndex, int depth) {
+        byte[] keys = keyBytes;
+        int[] offsets = keyOffsets.elements();
+        for (int index = fromIndex; index < toIndex; index++) {
+            int end = offsets[order[index] + 1];
+            int start = Math.min(end, offsets[order[index]] + depth);
+            int halfBitCount = Math.min(end - start, Long.BYTES) * Byte.SIZE / 2;
+            words[index] = ((long) WORDS.get(keys, start) & ~(-1L >>> halfBitCount >>> halfBitCount)) ^ Long.MIN_VALUE;
         }
     }
 
     private EntryCursor openCursor(int[] order) {
         return new EntryCursor() {
+            private final int[] starts = new int[Math.min(order.length, CURSOR_BLOCK_SIZE)];
+            private final int[] ends = new int[starts.length];
+            private final long[] ids = new long[starts.length];
+            private final byte[] firstBytes = new byte[starts.length];
             private int rank;
 
             {
@@ -128,11 +155,32 @@ public final class EntryBuffer {
                 if (rank == order.length) {
                     return false;
                 }
-                int index = order[rank++];
-                keyLength = keyOffsets.getInt(index + 1) - keyOffsets.getInt(index);
-                System.arraycopy(keyBytes, keyOffsets.getInt(index), key, 0, keyLength);
-                rowId = rowIds.getLong(index);
+                int index = rank % CURSOR_BLOCK_SIZE;
+                if (index == 0) {
+                    loadBlock();
+                }
+                rank++;
+                keyLength = ends[index] - starts[index];
+                System.arraycopy(keyBytes, starts[index], key, 0, keyLength);
+                rowId = ids[index];
                 return true;
+            }
+
+            // The entries are scattered, and these loops overlap their cache misses. The first bytes are read only for
+            // that.
+            private void loadBlock() {
+                int count = Math.min(CURSOR_BLOCK_SIZE, order.length - rank);
+                int[] offsets = keyOffsets.elements();
+                long[] allIds = rowIds.elements();
+                for (int index = 0; index < count; index++) {
+                    int entry = order[rank + index];
+                    starts[index] = offsets[entry];
+                    ends[index] = offsets[entry + 1];
+                    ids[index] = allIds[entry];
+                }
+                for (int index = 0; index < count; index++) {
+                    firstBytes[index] = keyBytes[starts[index]];
+                }
             }
         };
     }

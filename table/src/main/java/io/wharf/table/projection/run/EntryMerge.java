@@ -133,7 +133,11 @@ final class EntryMerge implements EntrySource {
         } else {
             inputs.clear();
         }
-        entries = slices.size() == 1 ? entries : EntrySorter.sortEntries(layout, entries);
+        if (slices.size() != 1) {
+            entries = hasAllColumns
+                    ? EntrySorter.mergeSlices(layout, entries, slices)
+                    : EntrySorter.sortEntries(layout, entries);
+        }
         return isDescending ? Entries.reverseEntries(entries) : entries;
     }
 

@@ -8,6 +8,7 @@ import io.wharf.data.vector.RowBatch;
 import io.wharf.table.encoding.BitPacking;
 import io.wharf.table.projection.SignedRows;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
@@ -29,12 +30,16 @@ final class EntrySorter {
     private final long[] prefixes;
     private final long[] times;
 
+    /** The rows that are known to be greater than the row before them. It spares most comparisons of an old and a new version. */
+    private final BitSet ascendingRows;
+
     /** The result of {@link #findRanks} for each column, once many keys have been equal, as those of one commit often are. */
     private long @Nullable [][] ranks;
 
     private int tieCount;
 
-    private EntrySorter(RunLayout layout, RowBatch rows) {
+    private EntrySorter(RunLayout layout, RowBatch rows, BitSet ascendingRows) {
+        this.ascendingRows = ascendingRows;
         this.layout = layout;
         this.rows = rows;
         times = layout.getTimes(rows).getValues();
@@ -47,7 +52,23 @@ final class EntrySorter {
     }
 
     static SignedRows sortEntries(RunLayout layout, SignedRows entries) {
-        EntrySorter sorter = new EntrySorter(layout, entries.rows());
+        return sortEntries(layout, entries, new BitSet(0));
+    }
+
+    /** Like {@link #sortEntries}, if {@code entries} is the concatenation of {@code slices}, each of which is sorted and distinct. */
+    static SignedRows mergeSlices(RunLayout layout, SignedRows entries, List<Entries.Slice> slices) {
+        BitSet ascendingRows = new BitSet(Entries.countEntries(entries));
+        int start = 0;
+        for (Entries.Slice slice : slices) {
+            int end = start + slice.end() - slice.start();
+            ascendingRows.set(start + 1, end);
+            start = end;
+        }
+        return sortEntries(layout, entries, ascendingRows);
+    }
+
+    private static SignedRows sortEntries(RunLayout layout, SignedRows entries, BitSet ascendingRows) {
+        EntrySorter sorter = new EntrySorter(layout, entries.rows(), ascendingRows);
         int[] order = sorter.sortRows();
         long[] counts = new long[order.length];
         int keptCount = 0;
@@ -77,7 +98,7 @@ final class EntrySorter {
 
     private int compareRows(int left, int right) {
         if (!hasIntegerKeys) {
-            return layout.compareEntries(rows, left, rows, right);
+            return isKnownLess(left, right) ? -1 : layout.compareEntries(rows, left, rows, right);
         }
         if (prefixes[left] != prefixes[right]) {
             return prefixes[left] < prefixes[right] ? -1 : 1;
@@ -88,7 +109,14 @@ final class EntrySorter {
         return compareOtherColumns(left, right);
     }
 
+    private boolean isKnownLess(int left, int right) {
+        return right == left + 1 && ascendingRows.get(right);
+    }
+
     private int compareOtherColumns(int left, int right) {
+        if (isKnownLess(left, right)) {
+            return -1;
+        }
         if (ranks == null) {
             if (++tieCount > rows.rowCount() / 2) {
                 ranks = rows.columns().stream().map(EntrySorter::findRanks).toArray(long[][]::new);
