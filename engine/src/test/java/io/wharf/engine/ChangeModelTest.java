@@ -105,7 +105,8 @@ class ChangeModelTest extends EngineTestBase {
     }
 
     private void changeTable(List<Snapshot> snapshots) {
-        String condition = switch (random.nextInt(4)) {
+        String condition = switch (random.nextInt(5)) {
+            case 2 -> "id BETWEEN %d AND %d".formatted(random.nextInt(nextId / 2), nextId / 2 + random.nextInt(500));
             case 0 -> "id %% %d = 1".formatted(2 + random.nextInt(30));
             case 1 -> "id / 700 = " + random.nextInt(1 + nextId / 700);
             default ->

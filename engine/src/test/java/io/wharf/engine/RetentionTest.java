@@ -94,6 +94,7 @@ class RetentionTest extends EngineTestBase {
     void deletesExpiredRowsBesideOtherWrites() {
         local.execute("""
                 CREATE TABLE copy CLONE events;
+                CREATE STREAM event_changes ON TABLE events;
                 CREATE TABLE days (day date, at timestamp) WITH (retention_column = day, retention_period = '3 days');
                 INSERT INTO days SELECT (now() AT TIME ZONE 'Etc/GMT+12')::date - n FROM generate_series(0, 9) n""");
         local.execute("ALTER TABLE events ENABLE ROW LEVEL SECURITY; ALTER TABLE events FORCE ROW LEVEL SECURITY");
@@ -109,6 +110,11 @@ class RetentionTest extends EngineTestBase {
             waitUntil("SELECT count(*) || ' ' || count(at) || ' ' || max(id) FROM events", "2161 2160 2160");
         }
         assertThat(local.queryValue("SELECT count(*) FROM copy")).isEqualTo("5001");
+        local.execute("ALTER TABLE events DISABLE ROW LEVEL SECURITY");
+        assertThat(
+                        remote.query(
+                                "SELECT metadata$action, count(*), min(id), max(id), count(note) FROM event_changes GROUP BY 1"))
+                .containsExactly("DELETE|2840|2161|5000|0");
     }
 
     @Test

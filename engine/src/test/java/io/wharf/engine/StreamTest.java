@@ -204,6 +204,36 @@ class StreamTest extends EngineTestBase {
                 .containsExactly("2", "2");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO accounts VALUES (3, 300)",
+                "UPDATE accounts SET balance = 0",
+                "DELETE FROM accounts WHERE id = 1",
+                "TRUNCATE accounts",
+                "DROP TABLE accounts CASCADE; CREATE TABLE accounts AS SELECT 1 AS id"
+            })
+    void isNotCreatedAfterAnUncommittedWrite(String sql) {
+        remote.execute("BEGIN; " + sql);
+        remote.execute("CREATE STREAM initial ON TABLE accounts SHOW_INITIAL_ROWS = TRUE");
+        remote.expectError("CREATE STREAM later ON TABLE accounts", "25001");
+        remote.execute("ROLLBACK");
+    }
+
+    @Test
+    void isCreatedAfterStatementsThatChangeNoRow() {
+        remote.execute("""
+        BEGIN; ALTER TABLE accounts ADD note text DEFAULT 'none'; DELETE FROM accounts WHERE id = 9; INSERT INTO audit VALUES (1);
+        CREATE STREAM later ON TABLE accounts; INSERT INTO accounts VALUES (3, 300); COMMIT""");
+        assertThat(local.query("SELECT * FROM later")).containsExactly("3|300|none|INSERT|false");
+    }
+
+    @Test
+    void showsALockedRowAsUpdated() {
+        local.query("SELECT * FROM accounts WHERE id = 1 FOR UPDATE");
+        assertThat(remote.query("SELECT * FROM s")).containsExactlyInAnyOrder("1|100|DELETE|true", "1|100|INSERT|true");
+    }
+
     @Test
     void followsTheColumnsOfItsTable() {
         local.execute("ALTER TABLE accounts ADD note text DEFAULT 'old', ADD level int");

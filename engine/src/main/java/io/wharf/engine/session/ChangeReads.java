@@ -1,5 +1,7 @@
 package io.wharf.engine.session;
 
+import io.wharf.common.SqlState;
+import io.wharf.common.WharfException;
 import io.wharf.data.RelationDefinition;
 import io.wharf.engine.transaction.ChangeRanges;
 import io.wharf.engine.transaction.Transaction;
@@ -77,6 +79,23 @@ final class ChangeReads {
         return result;
     }
 
+    /** A position is a committed version, so a stream would return the rows that its transaction wrote before creating it. */
+    private static void rejectEarlierWrites(Workspace workspace, ChangeAccess.Move move) {
+        RelationDefinition holder = workspace
+                .getSnapshot()
+                .getCatalog()
+                .findRelation(move.holderId())
+                .orElseThrow();
+        if (holder.isStream() && workspace.changesRows(move.tableId())) {
+            throw new WharfException(
+                            SqlState.ACTIVE_SQL_TRANSACTION,
+                            "cannot create stream \"%s\" after the same transaction has changed rows of its table"
+                                    .formatted(holder.name()))
+                    .withHint(
+                            "Commit first. To include those changes in the stream, create it before them, or use SHOW_INITIAL_ROWS.");
+        }
+    }
+
     Workspace applyMove(Workspace workspace, ChangeAccess.Move move) {
         ChangePositions.Key key = new ChangePositions.Key(move.holderId(), move.tableId());
         ChangeRanges ranges = transaction.getChangeRanges();
@@ -91,7 +110,10 @@ final class ChangeReads {
                                                 ChangeValidator.CONCURRENT_SCHEMA_CHANGE)),
                                 move.tableId())
                         .consumeChanges(workspace);
-            case SNAPSHOT -> ranges.setPosition(workspace, key, workspace.getBase());
+            case SNAPSHOT -> {
+                rejectEarlierWrites(workspace, move);
+                yield ranges.setPosition(workspace, key, workspace.getBase());
+            }
             case PAST_VERSION -> ranges.setPosition(workspace, key, transaction.pinPastVersion(move.version()));
             case EMPTY_TABLE -> ranges.setPosition(workspace, key, null);
         };

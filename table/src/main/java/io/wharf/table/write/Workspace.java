@@ -126,6 +126,15 @@ public final class Workspace {
         return stagedTables.containsKey(tableId);
     }
 
+    /** Returns whether the changes insert or delete rows of the table {@code tableId}, which {@link #getSnapshot} has. */
+    public boolean changesRows(long tableId) {
+        TableState table = view.getTableState(tableId);
+        TableState committed = base.findTableState(tableId);
+        return table.getTree().getLiveRowCount()
+                        != (committed == null ? 0 : committed.getTree().getLiveRowCount())
+                || table.listSegments(RowIdSpace.STAGED).stream().anyMatch(segment -> segment.getLiveRowCount() > 0);
+    }
+
     /** Returns the definitions of the table {@code tableId} after each uncommitted ALTER, in order. */
     public List<TableDefinition> listAlteredDefinitions(long tableId) {
         List<TableDefinition> definitions = new ArrayList<>(0);
