@@ -86,6 +86,8 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [The cost of keeping summaries current](summary-update-costs.md)
 - [Sharing summaries among thousands of statements](rollups.md)
 - [Matching queries to projections](projection-matching.md)
+- [Advising projections for unseen dashboards](projection-advice.md)
+- [Busy dashboards, sliding windows and cold nodes](busy-dashboards.md)
 - [One planner and one Parquet writer](physical-planner.md)
 
 ## General executor

@@ -79,8 +79,8 @@ The lanes are not work-conserving: costly reads get at most half of the cores of
 
 ## What remains
 
-- Top-N among all keys, percentiles and distinct counts are computed for each run. A grouping by the key in a projection without a prefix makes the first much cheaper, but none is incremental.
-- `row_number() <= n` for each key, and `DISTINCT ON` without a list of keys, read all rows. `LATERAL ... LIMIT` reads in order.
-- `sum(x / c)`, sums of floats, and `sum(x - y)` and `sum(-x)` of integers read entries unless they are declared, since totals show neither each row's rounding nor its overflow.
-- A filter on one value of a group reads the totals of all its values.
-- `t <@ tstzrange(...)` and a zone that comes from a joined table give no intervals.
+[Advice](projection-advice.md) and [busy dashboards](busy-dashboards.md) have the later work.
+
+- `sum(x / c)`, and `sum(x - y)` and `sum(-x)` of integers read entries unless they are declared, since totals show neither each row's rounding nor its overflow.
+- A filter on one value of a group fetches the totals of all its values, although it adds only its own.
+- A zone that comes from a joined table gives no intervals.

@@ -118,7 +118,7 @@ An empty cache takes about 4 round trips for each of these. With 180 million row
 ## What remains
 
 - Stored bytes are 21 to 25 a row, not 20. Microsecond times, ids and random charges are near their entropy.
-- Cells of hundreds of groups dominate company-wide queries. A filter on a group column is applied after the totals are read, and a page has all measures.
+- Cells of hundreds of groups dominate company-wide queries. A page has all groups and all measures.
 - A chart of local days, for a customer without hourly cells, reads a leaf for each bound.
 - If a `DELETE` removes the extreme values throughout a window, extremes merge all of its entries until the runs are merged.
 - Descriptors grow by a part for each 16 million entries, and are in the heap: about 25 MB when encoded for 2 trillion rows.

@@ -80,6 +80,9 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY s.carrier_id DESC), {measures} FROM {from}",
             "WITH r AS (SELECT * FROM {from}) SELECT status, count(*), (SELECT sum(charge) FROM r WHERE status = 'new') FROM r GROUP BY 1",
             "SELECT DISTINCT s.status FROM {from}",
+"SELECT floor(s.charge / 2.5) * 2.5, count(DISTINCT s.id), count(DISTINCT s.id) FILTER (WHERE s.at > {time}) FROM {from} GROUP BY 1",
+"SELECT floor(s.score), count(*) FROM {from} GROUP BY 1",
+"SELECT s.status, approx_count_distinct(s.carrier_id) FROM {from} GROUP BY 1",
             "SELECT s.status, stddev(s.weight), var_pop(s.charge), variance(s.charge) FILTER (WHERE s.status = 'new') FROM {from} GROUP BY 1",
             "SELECT k.id FROM carriers k WHERE NOT EXISTS (SELECT FROM {from} AND s.carrier_id = k.id AND s.status <> k.mode)",
             "SELECT k.id FROM carriers k WHERE EXISTS (SELECT FROM {from} AND s.carrier_id = k.id AND s.status = 'late')",
@@ -149,7 +152,7 @@ class ProjectionQueryTest extends ProjectionTestBase {
                     city text, charge numeric(12, 2), weight int, score float8, note text)""");
         insertRows(local, 3000);
         String options = """
-                INCLUDE (id, score) WITH (groups = 'status; carrier_id, status; upper(city)', measures = 'sum(charge), min(charge),
+                INCLUDE (id, score) WITH (groups = 'status; carrier_id, status; upper(city); floor(charge / 2.5)::bigint; floor(score)::int', measures = 'sum(charge), min(charge),
                     avg(weight), max(weight), sum(score), sum(weight * weight), sum(charge::numeric * charge),
  sum(charge) FILTER (WHERE weight > 500), count(*) FILTER (WHERE weight > 500)')""";
         local.execute("CREATE INDEX by_customer ON shipments USING projection (customer_id, at) " + options);
@@ -212,7 +215,15 @@ class ProjectionQueryTest extends ProjectionTestBase {
                     session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: ordered entries");
             assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_customer: ordered entries");
         }
-        for (String query : ORDERED_QUERIES) {
+        for (String order : List.of("s.weight DESC NULLS LAST, s.id", "s.charge, s.id", "s.weight DESC, s.id", "s.charge NULLS FIRST, s.id")) {
+String query = "SELECT s.id, s.note FROM {from} AND s.at >= '-infinity' AND " + choose(List.of("true", "s.status = 'late'"))
+ + " ORDER BY " + order + " LIMIT " + (1 + random.nextInt(30));
+// Most ranges have a NULL, so a search that starts with those reads all.
+String source = order.contains("LAST") || order.equals("s.charge, s.id") ? "entries near the extremes.*" : "entries.*";
+assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_time: " + source);
+assertAnswer(session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: " + source);
+}
+for (String query : ORDERED_QUERIES) {
             assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_time: ordered entries.*");
             assertAnswer(
                     session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: ordered entries.*");

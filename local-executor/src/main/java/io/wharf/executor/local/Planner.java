@@ -515,7 +515,7 @@ final class Planner {
             return operator;
         }
         List<Symbol> outputs = listLiveOutputs(input);
-        advisor.addFirstRows(pipeline, keys, order.symbol(), outputs);
+        advisor.addFirstRows(pipeline, keys, order, outputs);
         if (WindowOperator.isFirstRank(maxRank)) {
             Plan.Aggregate aggregate = FirstRowSearch.createAggregate(input, keys, order);
             operator = new FirstRowSearch(

@@ -98,12 +98,12 @@ public final class ProjectionAdvisor {
     }
 
     /** Adds a search for the first rows by {@code order} of each value of {@code keys}, of which it needs {@code outputs}. Without an order, it needs all rows. */
-    public void addFirstRows(Pipeline input, List<Symbol> keys, @Nullable Symbol order, List<Symbol> outputs) {
+    public void addFirstRows(Pipeline input, List<Symbol> keys, @Nullable SortKey order, List<Symbol> outputs) {
         uses.add(new TableUse(
                 input,
                 null,
                 design -> design.tryAddFirstRows(keys, order, outputs),
-                (_, scan) -> EntryPlan.findMissingColumn(input, scan, outputs) == null));
+                (design, scan) -> EntryPlan.findMissingColumn(input, scan, outputs) == null && (order == null || !design.hasMeasures() || ExtremeRanges.findMeasure(input, order, scan) != null)));
     }
 
     /** Adds {@code ORDER BY ... LIMIT}, which finds the other outputs by the primary key. */
@@ -114,7 +114,7 @@ public final class ProjectionAdvisor {
             addFirstRows(
                     input,
                     List.of(),
-                    keys.getFirst().symbol(),
+                    keys.getFirst(),
                     Stream.concat(
                                     keys.stream().map(SortKey::symbol),
                                     (primaryKey.isEmpty() ? outputs : primaryKey).stream())

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.projection;
 
+import io.wharf.sql.plan.SortKey;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.wharf.data.CastContext;
@@ -45,6 +46,7 @@ final class ProjectionDesign {
     private final Plan.TableScan scan;
     private final List<Expression> conditions;
     private final ExpressionText text;
+private final boolean hasJoin;
     private final Predicate<ColumnDefinition> hasFewValues;
     private final Map<Symbol, Expression> definitions = new HashMap<>();
 
@@ -71,6 +73,7 @@ final class ProjectionDesign {
         this.conditions = input.access().getConditions();
         this.text = new ExpressionText(scan, execution);
         this.hasFewValues = hasFewValues;
+this.hasJoin = join != null || !TotalsPlan.repeatsNoRow(input.steps());
         evaluatedExpressions.addAll(conditions);
         conditions.forEach(this::addSearchedColumn);
         addSteps(input.steps());
@@ -148,27 +151,35 @@ final class ProjectionDesign {
         evaluatedExpressions.forEach(value -> addGroup(value, false));
         keys.forEach(key -> addGroup(key, true));
         plan.calls().forEach(this::addCall);
+if (needsEntries()) {
+// Totals that the query cannot use are not worth their writes.
+grouping.clear();
+measures.clear();
+}
         return true;
     }
 
     /** See {@link ProjectionAdvisor#addFirstRows}. Returns false if no projection suits it. */
-    boolean tryAddFirstRows(List<Symbol> keys, @Nullable Symbol order, List<Symbol> outputs) {
-        Expression orderValue = order == null ? Expressions.TRUE : inlineSymbol(order);
+    boolean tryAddFirstRows(List<Symbol> keys, @Nullable SortKey order, List<Symbol> outputs) {
+        Expression orderValue = order == null ? Expressions.TRUE : inlineSymbol(order.symbol());
         boolean isOrderedByTime = orderValue instanceof Expression.Column && findTime(List.of(orderValue)) != null;
         time = isOrderedByTime ? findTime(List.of(orderValue)) : time;
         List<List<Symbol>> keyColumns = Lists.transform(keys, key -> listKeyColumn(inlineSymbol(key)));
         keyColumns.forEach(prefix::addAll);
         Stream.concat(
                         evaluatedExpressions.stream(),
-                        Stream.concat(Stream.ofNullable(order), outputs.stream())
-                                .map(this::inlineSymbol))
+                        Stream.concat(Stream.of(orderValue), outputs.stream().map(this::inlineSymbol)))
                 .forEach(value -> entryColumns.addAll(listColumns(value)));
-        return tryChoosePrefix() && !keyColumns.contains(List.of()) && (isOrderedByTime || !prefix.isEmpty());
+        if (!isOrderedByTime && order != null && keys.isEmpty() && orderValue instanceof Expression.Column(Symbol symbol)
+    && scan.columns().contains(symbol) && ProjectionColumns.supportsMeasure("max", symbol.type())) {
+measures.add(new ProjectionDefinition.Measure(order.descending() ? "max" : "min", createKey(symbol)));
+}
+return tryChoosePrefix() && !keyColumns.contains(List.of()) && (isOrderedByTime || !prefix.isEmpty() || hasMeasures());
     }
 
     /** A key with few values is a group of the projection without that key. */
     private boolean tryChoosePrefix() {
-        List<Symbol> primaryKey = Lists.transform(scan.table().primaryKey(), scan.columns()::get);
+        List<Symbol> primaryKey = listPrimaryKey();
         if (time == null || (!primaryKey.isEmpty() && searchedColumns.containsAll(primaryKey))) {
             return false;
         }
@@ -177,7 +188,11 @@ final class ProjectionDesign {
         return true;
     }
 
-    private boolean isSmallGroup(Symbol symbol) {
+    private List<Symbol> listPrimaryKey() {
+return Lists.transform(scan.table().primaryKey(), scan.columns()::get);
+}
+
+private boolean isSmallGroup(Symbol symbol) {
         return ProjectionColumns.isKeyType(symbol.type()) && hasFewValues.test(getColumn(symbol));
     }
 
@@ -200,11 +215,12 @@ final class ProjectionDesign {
                         && Expressions.getOperands(value).stream()
                                 .noneMatch(operand -> operand instanceof Expression.Column));
         if (columns.stream().allMatch(this::isSmallGroup)
-                || (isColumn && !listKeyColumn(value).isEmpty())) {
+                || (isColumn && !listKeyColumn(value).isEmpty() && !columns.equals(listPrimaryKey()))) {
             columns.forEach(symbol -> grouping.add(createKey(symbol)));
             readColumns.addAll(columns);
-        } else if (isCombination
-                || comparesKey
+        } else if (EntryPipeline.isRounding(value) && scan.columns().containsAll(Expressions.getReferencedSymbols(value))) {
+addGroup(new Expression.Cast(SqlType.BIGINT, value, CastContext.EXPLICIT), hasFixedParameters);
+} else if (isCombination || comparesKey || (!ProjectionColumns.isKeyType(value.type()) && Expressions.anyMatch(value, EntryPipeline::isRounding))
                 || !scan.columns().containsAll(Expressions.getReferencedSymbols(value))) {
             Expressions.getOperands(value).forEach(operand -> addGroup(operand, hasFixedParameters));
             readColumns.addAll(columns);
@@ -228,7 +244,10 @@ final class ProjectionDesign {
         addGroup(filter, true);
         String function = call.function().name();
         List<Expression> arguments = Lists.transform(call.arguments(), this::inlineSymbol);
-        if (MEASURE_FUNCTIONS.contains(function) && !call.distinct()) {
+        if (function.equals("count") && call.distinct() && !hasJoin && listKeyColumn(arguments.getFirst()).equals(listPrimaryKey()) && !listPrimaryKey().isEmpty()) {
+return;
+}
+if (MEASURE_FUNCTIONS.contains(function) && !call.distinct()) {
             arguments.forEach(argument -> addMeasure(function.equals("avg") ? "sum" : function, argument));
         } else if (PartialMeasures.isExactDispersion(call)) {
             Expression value = LosslessCasts.stripCasts(arguments.getFirst());
@@ -248,7 +267,7 @@ final class ProjectionDesign {
                 Expression value = inlineSymbol(input);
                 // The entries of one prefix are few enough. Otherwise the distinct values are a group.
                 if (prefix.isEmpty()
-                        && (call.distinct() || listColumns(value).stream().allMatch(this::isSmallGroup))) {
+                        && (call.distinct() || function.equals(TotalsPlan.SKETCH_FUNCTION) || listColumns(value).stream().allMatch(this::isSmallGroup))) {
                     addGroup(value, true);
                 } else {
                     entryColumns.addAll(listColumns(value));
@@ -351,7 +370,11 @@ final class ProjectionDesign {
                 .toList();
     }
 
-    boolean needsEntries() {
+    boolean hasMeasures() {
+return !measures.isEmpty();
+}
+
+boolean needsEntries() {
         return !entryColumns.isEmpty();
     }
 
@@ -368,8 +391,7 @@ final class ProjectionDesign {
         List<Symbol> keys = Stream.concat(
                         scan.columns().stream().filter(prefix::contains), Stream.of(Objects.requireNonNull(time)))
                 .toList();
-        // Totals that the query cannot use are not worth their writes.
-        boolean hasTotals = !needsEntries();
+        
         List<IndexDefinition.Key> groups = grouping.stream()
                 .sorted(Comparator.comparingInt(IndexDefinition.Key::columnId)
                         .thenComparing(key -> String.valueOf(key.expressionSql())))
@@ -383,15 +405,15 @@ final class ProjectionDesign {
                         "",
                         ProjectionDefinition.METHOD,
                         keys.stream().map(this::createKey).toList(),
-                        hasTotals ? List.of() : otherColumnIds,
+                        needsEntries() ? otherColumnIds : List.of(),
                         null,
                         List.of())
                 .withProjection(
                         new ProjectionDefinition(
-                                hasTotals && !groups.isEmpty() ? List.of(groups) : List.of(),
+                                !groups.isEmpty() ? List.of(groups) : List.of(),
                                 Stream.concat(
                                                 Stream.of(new ProjectionDefinition.Measure("count", null)),
-                                                hasTotals ? measures.stream() : Stream.empty())
+                                                measures.stream())
                                         .toList(),
                                 0),
                         Stream.concat(

@@ -20,6 +20,7 @@ import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import io.wharf.table.projection.ProjectionReader.TimeOrder;
+import io.wharf.table.projection.ProjectionShape.Measure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,13 +34,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the first rows of a pipeline among the entries of a projection. In the order of their times it reads only as many as it needs.
+ * Finds the first rows of a pipeline among the entries of a projection. In the order of their times it reads only as many as it needs, and in the order of a column with stored extremes only the times around those.
  * If the entries have the primary key but not all outputs, it reads the rows that it has found from the table.
  */
 public final class ProjectionTopRows implements TopRowSource {
     private static final Symbol ORDINAL = new Symbol(Integer.MIN_VALUE / 8, SqlType.BIGINT);
 
-    private final Pipeline input;
+    /** A search by extremes ends after this many ranges for each needed row, and as many for 16 more: its filter rejects too many rows. */
+private static final int MAX_RANGES_PER_ROW = 4;
+
+private static final int MAX_EXTREME_SEARCH_LIMIT = 1000;
+
+private final Pipeline input;
     private final List<SortKey> keys;
     private final TopRowSource tableSource;
     private final ProjectionScans scans;
@@ -52,6 +58,7 @@ public final class ProjectionTopRows implements TopRowSource {
     private final Set<EntryPlan> keyPlans = new HashSet<>();
 
     private final Map<ProjectionScan, String> refusalsByScan = new HashMap<>();
+private final Map<ProjectionScan, Measure> extremesByScan = new HashMap<>();
 
     private ProjectionTopRows(Pipeline input, List<SortKey> keys, List<Symbol> outputs, TopRowSource tableSource) {
         this.input = input;
@@ -72,7 +79,11 @@ public final class ProjectionTopRows implements TopRowSource {
                 Stream.concat(sortSymbols.stream(), outputs.stream()).toList();
         Pipeline searched = input.removeRedundantSteps(sortSymbols);
         for (ProjectionScan scan : scans.listScans()) {
-            if (plans.addAll(EntryPlan.compilePlans(input, scan, allSymbols))) {
+            Measure extreme = keys.isEmpty() ? null : ExtremeRanges.findMeasure(input, keys.getFirst(), scan);
+if (extreme != null) {
+extremesByScan.put(scan, extreme);
+}
+if (plans.addAll(EntryPlan.compilePlans(input, scan, allSymbols))) {
                 continue;
             }
             List<EntryPlan> scanKeyPlans = keySymbols.isEmpty()
@@ -117,9 +128,16 @@ public final class ProjectionTopRows implements TopRowSource {
         ProjectionSelection ordered = binding.chooseOrderedEntries(selection -> hasPlan.test(selection)
                 && hasSortOrder(selection)
                 && (selection.getBoundColumnCount() > 0 || boundColumnCount == 0));
-        ProjectionSelection selection = ordered != null ? ordered : binding.chooseEntries(hasPlan, Long.MAX_VALUE);
-        Rows rows = selection == null ? null : new Search(selection, limit, execution).tryFindRows(ordered != null);
-        return rows != null ? rows : tableSource.findRows(limit, execution);
+        ProjectionSelection bounded = ordered != null || limit > MAX_EXTREME_SEARCH_LIMIT ? null : binding.chooseOrderedEntries(selection -> hasPlan.test(selection)
+    && extremesByScan.containsKey(selection.scan()) && !selection.includesNullTimes() && selection.getBoundColumnCount() == boundColumnCount);
+Rows rows = bounded == null ? null : new Search(bounded, limit, execution).tryFindRows(Search::tryReadByExtremes, "entries near the extremes");
+if (rows == null && ordered != null) {
+    rows = new Search(ordered, limit, execution).tryFindRows(Search::tryReadInOrder, "ordered entries");
+} else if (rows == null) {
+    ProjectionSelection selection = binding.chooseEntries(hasPlan, Long.MAX_VALUE);
+    rows = selection == null ? null : new Search(selection, limit, execution).tryFindRows(Search::tryReadAll, "entries");
+}
+return rows != null ? rows : tableSource.findRows(limit, execution);
     }
 
     private boolean hasSortOrder(ProjectionSelection selection) {
@@ -152,12 +170,12 @@ public final class ProjectionTopRows implements TopRowSource {
         }
 
         @Nullable
-        Rows tryFindRows(boolean isOrdered) {
-            if (!(isOrdered ? tryReadInOrder() : tryReadAll())) {
+        Rows tryFindRows(Predicate<Search> tryRead, String source) {
+if (!tryRead.test(this)) {
                 return null;
             }
             Rows entries = Rows.of(plan.getSymbols(), retained);
-            String source = isOrdered ? "ordered entries" : "entries";
+            
             if (!keyPlans.contains(plan)) {
                 execution.recordProjectionUse(selection.scan().getName(), source);
                 return ProjectionSelection.processRows(
@@ -175,7 +193,24 @@ public final class ProjectionTopRows implements TopRowSource {
                     });
         }
 
-        private boolean tryReadInOrder() {
+        private boolean tryReadByExtremes() {
+    ExtremeRanges ranges = new ExtremeRanges(selection, keys.getFirst(), Objects.requireNonNull(extremesByScan.get(selection.scan())), execution);
+    ReadLimit readLimit = new ReadLimit(selection);
+    for (int count = 0; count < MAX_RANGES_PER_ROW * (limit + 16); count++) {
+        ProjectionSelection range = ranges.takeRange(lastSortValue, keys.size() > 1);
+        if (range == null) {
+            return true;
+        } else if (!plan.tryReadEntries(range, TimeOrder.UNORDERED, null, execution, batch -> {
+                    addEntries(batch);
+                    return readLimit.tryAddRows(batch.rowCount());
+                }) || readLimit.isExceeded()) {
+            return false;
+        }
+    }
+    return false;
+}
+
+private boolean tryReadInOrder() {
             SortKey key = keys.getFirst();
             // A descending stream starts with the NULLs. If they sort last, they matter only if the other rows are too
             // few.

@@ -64,7 +64,11 @@ public record ProjectionSelection(
                 scan, reader, prefixes, groupValues, newMinimumTime, maximumTime, newIncludesNullTimes);
     }
 
-    public ProjectionSelection selectPrefix(int prefixIndex) {
+    public ProjectionSelection selectTimes(long firstTime, long lastTime) {
+return new ProjectionSelection(scan, reader, prefixes, groupValues, firstTime, lastTime, false);
+}
+
+public ProjectionSelection selectPrefix(int prefixIndex) {
         return new ProjectionSelection(
                 scan,
                 reader,
