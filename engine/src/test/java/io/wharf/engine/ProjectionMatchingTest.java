@@ -64,7 +64,10 @@ class ProjectionMatchingTest extends ProjectionTestBase {
             (kind, at) | WITH r AS (SELECT * FROM events WHERE kind IN (1, 2)) SELECT a.kind, count(b.kind), sum(b.kind) FROM (SELECT DISTINCT kind FROM r) a LEFT JOIN r b ON b.kind = a.kind + 1 GROUP BY 1 | totals
             (kind, at) | SELECT n FROM unnest(string_to_array(repeat('9,1,', 150), ',', '')::int[]) n WHERE NOT EXISTS (SELECT FROM events WHERE kind = n) | totals
                     (kind, at) INCLUDE (id) | SELECT n FROM unnest(string_to_array(repeat('9,1,', 150), ',', '')::int[]) n WHERE NOT EXISTS (SELECT FROM events WHERE kind = n AND id > 5) | entries
-            (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces > 1 | totals
+            (at) WITH (groups = 'tenant, kind') | SELECT kind, count(*) FROM events WHERE tenant IN ('t1', 'none', NULL) AND kind IN (2.0, 2.5, 3) GROUP BY 1 | totals
+                    (at) WITH (groups = 'tick') | SELECT count(*) FROM events WHERE tick = 32 OR tick IS NULL | totals
+                    (at) WITH (groups = 'tenant, day') | SELECT count(*) FROM events WHERE upper(tenant) = 'T1' AND day = timestamp '2024-01-02' | totals
+                    (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces > 1 | totals
             (at) WHERE pieces > 1 | SELECT count(*) FROM events WHERE pieces = 3 | entries
             """)
     void servesAQuery(String clauses, String sql, String expectedSource) {

@@ -80,9 +80,9 @@ class ProjectionQueryTest extends ProjectionTestBase {
             "SELECT percentile_disc(0.4) WITHIN GROUP (ORDER BY s.carrier_id DESC), {measures} FROM {from}",
             "WITH r AS (SELECT * FROM {from}) SELECT status, count(*), (SELECT sum(charge) FROM r WHERE status = 'new') FROM r GROUP BY 1",
             "SELECT DISTINCT s.status FROM {from}",
-"SELECT floor(s.charge / 2.5) * 2.5, count(DISTINCT s.id), count(DISTINCT s.id) FILTER (WHERE s.at > {time}) FROM {from} GROUP BY 1",
-"SELECT floor(s.score), count(*) FROM {from} GROUP BY 1",
-"SELECT s.status, approx_count_distinct(s.carrier_id) FROM {from} GROUP BY 1",
+            "SELECT floor(s.charge / 2.5) * 2.5, count(DISTINCT s.id), count(DISTINCT s.id) FILTER (WHERE s.at > {time}) FROM {from} GROUP BY 1",
+            "SELECT floor(s.score), count(*) FROM {from} GROUP BY 1",
+            "SELECT s.status, approx_count_distinct(s.carrier_id) FROM {from} GROUP BY 1",
             "SELECT s.status, stddev(s.weight), var_pop(s.charge), variance(s.charge) FILTER (WHERE s.status = 'new') FROM {from} GROUP BY 1",
             "SELECT k.id FROM carriers k WHERE NOT EXISTS (SELECT FROM {from} AND s.carrier_id = k.id AND s.status <> k.mode)",
             "SELECT k.id FROM carriers k WHERE EXISTS (SELECT FROM {from} AND s.carrier_id = k.id AND s.status = 'late')",
@@ -213,17 +213,28 @@ class ProjectionQueryTest extends ProjectionTestBase {
                         + "FROM {from} AND s.weight > 400) ranked WHERE n <= " + (2 + random.nextInt(90)))) {
             assertAnswer(
                     session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: ordered entries");
-            assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_customer: ordered entries");
+            assertAnswer(
+                    session,
+                    fillTemplate(query, "true", createWindow()),
+                    "by_customer: ordered entries|by_time: entries");
+            assertAnswer(session, fillTemplate(query, "true", "true"), "by_customer: ordered entries");
         }
-        for (String order : List.of("s.weight DESC NULLS LAST, s.id", "s.charge, s.id", "s.weight DESC, s.id", "s.charge NULLS FIRST, s.id")) {
-String query = "SELECT s.id, s.note FROM {from} AND s.at >= '-infinity' AND " + choose(List.of("true", "s.status = 'late'"))
- + " ORDER BY " + order + " LIMIT " + (1 + random.nextInt(30));
-// Most ranges have a NULL, so a search that starts with those reads all.
-String source = order.contains("LAST") || order.equals("s.charge, s.id") ? "entries near the extremes.*" : "entries.*";
-assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_time: " + source);
-assertAnswer(session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: " + source);
-}
-for (String query : ORDERED_QUERIES) {
+        for (String order : List.of(
+                "s.weight DESC NULLS LAST, s.id",
+                "s.charge, s.id",
+                "s.weight DESC, s.id",
+                "s.charge NULLS FIRST, s.id")) {
+            String query = "SELECT s.id, s.note FROM {from} AND s.at >= '-infinity' AND "
+                    + choose(List.of("true", "s.status = 'late'")) + " ORDER BY " + order + " LIMIT "
+                    + (1 + random.nextInt(30));
+            // Most ranges have a NULL, so a search that starts with those reads all.
+            String source = order.contains("LAST") || order.equals("s.charge, s.id")
+                    ? "entries near the extremes.*"
+                    : "entries.*";
+            assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_time: " + source);
+            assertAnswer(session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: " + source);
+        }
+        for (String query : ORDERED_QUERIES) {
             assertAnswer(session, fillTemplate(query, "true", createWindow()), "by_time: ordered entries.*");
             assertAnswer(
                     session, fillTemplate(query, chooseCustomers(), createWindow()), "by_customer: ordered entries.*");

@@ -34,8 +34,8 @@ public interface ProjectionReader {
 
     ProjectionShape getShape();
 
-/** Returns the ascending starts of some dozen intervals, from {@code first} to {@code last}, whose totals are cheap. With several times, each that has rows is shorter than the whole. */
-long[] splitTimes(long first, long last);
+    /** Returns the ascending starts of some dozen intervals, from {@code first} to {@code last}, whose totals are cheap. With several times, each that has rows is shorter than the whole. */
+    long[] splitTimes(long first, long last);
 
     /**
      * Returns one row for each interval and group that has rows: the interval's index as an integer, the group's values, its row count

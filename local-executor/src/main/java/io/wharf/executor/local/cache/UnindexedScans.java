@@ -1,11 +1,11 @@
 package io.wharf.executor.local.cache;
 
-import io.wharf.data.vector.RowBatch;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.IndexDefinition;
 import io.wharf.data.ProjectionDefinition;
+import io.wharf.data.vector.RowBatch;
 import io.wharf.executor.local.vector.GroupTable;
 import io.wharf.table.RowReader;
 import io.wharf.table.Segment;
@@ -29,8 +29,8 @@ public final class UnindexedScans {
     /** A column with no more distinct values in the sample is a group instead of a key. */
     private static final int MAX_FEW_VALUE_COUNT = 600;
 
-/** The values of a column that is mostly NULL must also repeat this often. */
-private static final int MIN_REPETITION_COUNT = 3;
+    /** The values of a column that is mostly NULL must also repeat this often. */
+    private static final int MIN_REPETITION_COUNT = 3;
 
     private record IndexKey(String method, List<IndexDefinition.Key> keys) {}
 
@@ -60,7 +60,7 @@ private static final int MIN_REPETITION_COUNT = 3;
 
     private static int countSampledValues(List<Segment> segments, ColumnDefinition column) {
         GroupTable values = new GroupTable(List.of(column.type()));
-long valueCount = 0;
+        long valueCount = 0;
         // The last segments are small, and hold the newest updates.
         for (int sample = 0; sample < SAMPLED_SEGMENT_COUNT; sample++) {
             SegmentData data = segments.get(segments.size() / SAMPLED_SEGMENT_COUNT * sample)
@@ -72,10 +72,14 @@ long valueCount = 0;
             int[] positions = IntStream.range(start, Math.min(data.getRowCount(), start + SAMPLED_ROWS_PER_SEGMENT))
                     .toArray();
             RowBatch rows = RowReader.readPositions(data, List.of(column), positions);
-values.addGroups(rows);
-valueCount += IntStream.range(0, rows.rowCount()).filter(row -> !rows.getColumn(0).isNull(row)).count();
+            values.addGroups(rows);
+            valueCount += IntStream.range(0, rows.rowCount())
+                    .filter(row -> !rows.getColumn(0).isNull(row))
+                    .count();
         }
-        return valueCount >= (long) MIN_REPETITION_COUNT * values.getGroupCount() ? values.getGroupCount() : Integer.MAX_VALUE;
+        return valueCount >= (long) MIN_REPETITION_COUNT * values.getGroupCount()
+                ? values.getGroupCount()
+                : Integer.MAX_VALUE;
     }
 
     /** Records a scan that had an equality, no stored index for it, and files that exceed the free cache. */

@@ -3,13 +3,12 @@ package io.wharf.executor.local.projection;
 import io.wharf.data.CastContext;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
-import io.wharf.executor.vector.Vectors;
-import java.util.Set;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.Step;
 import io.wharf.executor.local.runtime.Execution;
 import io.wharf.executor.local.scan.ConstantMatches;
 import io.wharf.executor.local.scan.ProjectionScan;
+import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.Plan;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryPipeline {
     private static final Set<String> ROUNDING_FUNCTIONS = Set.of("floor", "ceil", "ceiling", "round", "trunc");
 
-private final Plan.TableScan table;
+    private final Plan.TableScan table;
     private final ProjectionScan scan;
     private final IntPredicate isReadable;
     private final boolean matchesParameters;
@@ -173,26 +173,37 @@ private final Plan.TableScan table;
                     && isReadable.test(index)
                     && tryMatch(expression, values.get(index))) {
                 return new Expression.Column(scan.getSymbols().get(index));
-} else if (isRounding(expression) && values.get(index) instanceof Expression.Cast(SqlType type, Expression rounded, var _)
-    && Vectors.isInteger(type) && isReadable.test(index) && tryMatch(expression, rounded)) {
-// Only an integer can be a group. It restores the value exactly.
-return new Expression.Cast(expression.type(), new Expression.Column(scan.getSymbols().get(index)), CastContext.EXPLICIT);
-}
-}
+            } else if (isRounding(expression)
+                    && values.get(index) instanceof Expression.Cast(SqlType type, Expression rounded, var _)
+                    && Vectors.isInteger(type)
+                    && isReadable.test(index)
+                    && tryMatch(expression, rounded)) {
+                // Only an integer can be a group. It restores the value exactly.
+                return new Expression.Cast(
+                        expression.type(),
+                        new Expression.Column(scan.getSymbols().get(index)),
+                        CastContext.EXPLICIT);
+            }
+        }
         return Expressions.mapOperands(expression, this::replaceStoredValues);
     }
 
     /** Returns whether {@code value} rounds a numeric to an integer, or a float down, as for the bins of a histogram. */
-static boolean isRounding(Expression value) {
-return value instanceof Expression.Call(var function, List<Expression> arguments) && arguments.size() == 1
- && (value.type().kind() == TypeKind.NUMERIC ? ROUNDING_FUNCTIONS.contains(function.name()) : value.type().kind() == TypeKind.DOUBLE && function.name().equals("floor"));
-}
+    static boolean isRounding(Expression value) {
+        return value instanceof Expression.Call(var function, List<Expression> arguments)
+                && arguments.size() == 1
+                && (value.type().kind() == TypeKind.NUMERIC
+                        ? ROUNDING_FUNCTIONS.contains(function.name())
+                        : value.type().kind() == TypeKind.DOUBLE
+                                && function.name().equals("floor"));
+    }
 
-boolean isPrimaryKey(Expression value) {
-return value instanceof Expression.Column(Symbol symbol) && table.table().primaryKey().equals(List.of(table.columns().indexOf(symbol)));
-}
+    boolean isPrimaryKey(Expression value) {
+        return value instanceof Expression.Column(Symbol symbol)
+                && table.table().primaryKey().equals(List.of(table.columns().indexOf(symbol)));
+    }
 
-/** Returns whether {@code expression} of the query equals {@code stored} in each execution that {@link #holdsIn} accepts. */
+    /** Returns whether {@code expression} of the query equals {@code stored} in each execution that {@link #holdsIn} accepts. */
     boolean tryMatch(Expression expression, Expression stored) {
         return matchesParameters ? matches.tryMatch(expression, stored) : expression.equals(stored);
     }

@@ -13,12 +13,12 @@ import io.wharf.executor.local.scan.ProjectionSelection;
 import io.wharf.executor.vector.Vectors;
 import io.wharf.sql.plan.Expression;
 import io.wharf.sql.plan.SortKey;
+import io.wharf.table.projection.ProjectionShape.Measure;
+import io.wharf.table.projection.ProjectionShape.MeasureKind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
-import io.wharf.table.projection.ProjectionShape.Measure;
-import io.wharf.table.projection.ProjectionShape.MeasureKind;
 
 /**
  * Divides a selection into small ranges of times, and yields first those whose stored extreme of a column sorts first. It divides only the
@@ -28,7 +28,8 @@ final class ExtremeRanges {
     private static final long MAX_RANGE_ROW_COUNT = 2048;
 
     /** {@code bound} is the value that sorts first among the range's rows. */
-    private record Range(long first, long last, long rowCount, @Nullable Object bound) {}
+    private record Range(
+            long first, long last, long rowCount, @Nullable Object bound) {}
 
     private final ProjectionSelection selection;
     private final SortKey key;
@@ -36,6 +37,7 @@ final class ExtremeRanges {
     private final Execution execution;
     private final Comparator<@Nullable Object> order;
     private final PriorityQueue<Range> ranges;
+    private long lastRowCount;
 
     /** {@code extreme} is the result of {@link #findMeasure}. {@code selection} has no NULL times. */
     ExtremeRanges(ProjectionSelection selection, SortKey key, Measure extreme, Execution execution) {
@@ -58,7 +60,8 @@ final class ExtremeRanges {
         return scan.getShape().measures().stream()
                 .filter(measure -> measure.kind() == (key.descending() ? MeasureKind.MAX : MeasureKind.MIN)
                         && column != null
-                        && column.equals(input.access().findColumn(scan.getEntries().keys().get(measure.columnIndex()))))
+                        && column.equals(input.access()
+                                .findColumn(scan.getEntries().keys().get(measure.columnIndex()))))
                 .findFirst()
                 .orElse(null);
     }
@@ -71,18 +74,30 @@ final class ExtremeRanges {
      */
     @Nullable
     ProjectionSelection takeRange(@Nullable ColumnVector lastValue, boolean needsTies) {
-        SqlType type = selection.scan().getShape().columnTypes().get(measures.getFirst().columnIndex());
-        Object last = lastValue == null ? null : Vectors.convertExactly(lastValue, type).getValue(0);
+        SqlType type = selection
+                .scan()
+                .getShape()
+                .columnTypes()
+                .get(measures.getFirst().columnIndex());
+        Object last = lastValue == null
+                ? null
+                : Vectors.convertExactly(lastValue, type).getValue(0);
         for (Range range = ranges.poll();
                 range != null && (lastValue == null || order.compare(range.bound, last) < (needsTies ? 1 : 0));
                 range = ranges.poll()) {
             ProjectionSelection part = selection.selectTimes(range.first, range.last);
             if (range.rowCount <= MAX_RANGE_ROW_COUNT || range.first == range.last) {
+                lastRowCount = range.rowCount;
                 return part;
             }
             addParts(part, part.reader().splitTimes(range.first, range.last));
         }
         return null;
+    }
+
+    /** Returns the rows of the last result of {@link #takeRange}. The rows of a single time can be many. */
+    long getLastRowCount() {
+        return lastRowCount;
     }
 
     private void addParts(ProjectionSelection whole, long[] starts) {

@@ -103,7 +103,10 @@ public final class ProjectionAdvisor {
                 input,
                 null,
                 design -> design.tryAddFirstRows(keys, order, outputs),
-                (design, scan) -> EntryPlan.findMissingColumn(input, scan, outputs) == null && (order == null || !design.hasMeasures() || ExtremeRanges.findMeasure(input, order, scan) != null)));
+                (design, scan) -> EntryPlan.findMissingColumn(input, scan, outputs) == null
+                        && (order == null
+                                || !design.hasMeasures()
+                                || ExtremeRanges.findMeasure(input, order, scan) != null)));
     }
 
     /** Adds {@code ORDER BY ... LIMIT}, which finds the other outputs by the primary key. */

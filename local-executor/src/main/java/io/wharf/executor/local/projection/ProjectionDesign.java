@@ -1,6 +1,5 @@
 package io.wharf.executor.local.projection;
 
-import io.wharf.sql.plan.SortKey;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.wharf.data.CastContext;
@@ -24,6 +23,7 @@ import io.wharf.sql.plan.Expressions;
 import io.wharf.sql.plan.LosslessCasts;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
+import io.wharf.sql.plan.SortKey;
 import io.wharf.sql.plan.Symbol;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +46,7 @@ final class ProjectionDesign {
     private final Plan.TableScan scan;
     private final List<Expression> conditions;
     private final ExpressionText text;
-private final boolean hasJoin;
+    private final boolean hasJoin;
     private final Predicate<ColumnDefinition> hasFewValues;
     private final Map<Symbol, Expression> definitions = new HashMap<>();
 
@@ -73,7 +73,7 @@ private final boolean hasJoin;
         this.conditions = input.access().getConditions();
         this.text = new ExpressionText(scan, execution);
         this.hasFewValues = hasFewValues;
-this.hasJoin = join != null || !TotalsPlan.repeatsNoRow(input.steps());
+        this.hasJoin = join != null || !TotalsPlan.repeatsNoRow(input.steps());
         evaluatedExpressions.addAll(conditions);
         conditions.forEach(this::addSearchedColumn);
         addSteps(input.steps());
@@ -151,11 +151,11 @@ this.hasJoin = join != null || !TotalsPlan.repeatsNoRow(input.steps());
         evaluatedExpressions.forEach(value -> addGroup(value, false));
         keys.forEach(key -> addGroup(key, true));
         plan.calls().forEach(this::addCall);
-if (needsEntries()) {
-// Totals that the query cannot use are not worth their writes.
-grouping.clear();
-measures.clear();
-}
+        if (needsEntries()) {
+            // Totals that the query cannot use are not worth their writes.
+            grouping.clear();
+            measures.clear();
+        }
         return true;
     }
 
@@ -170,11 +170,17 @@ measures.clear();
                         evaluatedExpressions.stream(),
                         Stream.concat(Stream.of(orderValue), outputs.stream().map(this::inlineSymbol)))
                 .forEach(value -> entryColumns.addAll(listColumns(value)));
-        if (!isOrderedByTime && order != null && keys.isEmpty() && orderValue instanceof Expression.Column(Symbol symbol)
-    && scan.columns().contains(symbol) && ProjectionColumns.supportsMeasure("max", symbol.type())) {
-measures.add(new ProjectionDefinition.Measure(order.descending() ? "max" : "min", createKey(symbol)));
-}
-return tryChoosePrefix() && !keyColumns.contains(List.of()) && (isOrderedByTime || !prefix.isEmpty() || hasMeasures());
+        if (!isOrderedByTime
+                && order != null
+                && keys.isEmpty()
+                && orderValue instanceof Expression.Column(Symbol symbol)
+                && scan.columns().contains(symbol)
+                && ProjectionColumns.supportsMeasure("max", symbol.type())) {
+            measures.add(new ProjectionDefinition.Measure(order.descending() ? "max" : "min", createKey(symbol)));
+        }
+        return tryChoosePrefix()
+                && !keyColumns.contains(List.of())
+                && (isOrderedByTime || !prefix.isEmpty() || hasMeasures());
     }
 
     /** A key with few values is a group of the projection without that key. */
@@ -189,10 +195,10 @@ return tryChoosePrefix() && !keyColumns.contains(List.of()) && (isOrderedByTime 
     }
 
     private List<Symbol> listPrimaryKey() {
-return Lists.transform(scan.table().primaryKey(), scan.columns()::get);
-}
+        return Lists.transform(scan.table().primaryKey(), scan.columns()::get);
+    }
 
-private boolean isSmallGroup(Symbol symbol) {
+    private boolean isSmallGroup(Symbol symbol) {
         return ProjectionColumns.isKeyType(symbol.type()) && hasFewValues.test(getColumn(symbol));
     }
 
@@ -218,9 +224,13 @@ private boolean isSmallGroup(Symbol symbol) {
                 || (isColumn && !listKeyColumn(value).isEmpty() && !columns.equals(listPrimaryKey()))) {
             columns.forEach(symbol -> grouping.add(createKey(symbol)));
             readColumns.addAll(columns);
-        } else if (EntryPipeline.isRounding(value) && scan.columns().containsAll(Expressions.getReferencedSymbols(value))) {
-addGroup(new Expression.Cast(SqlType.BIGINT, value, CastContext.EXPLICIT), hasFixedParameters);
-} else if (isCombination || comparesKey || (!ProjectionColumns.isKeyType(value.type()) && Expressions.anyMatch(value, EntryPipeline::isRounding))
+        } else if (EntryPipeline.isRounding(value)
+                && scan.columns().containsAll(Expressions.getReferencedSymbols(value))) {
+            addGroup(new Expression.Cast(SqlType.BIGINT, value, CastContext.EXPLICIT), hasFixedParameters);
+        } else if (isCombination
+                || comparesKey
+                || (!ProjectionColumns.isKeyType(value.type())
+                        && Expressions.anyMatch(value, EntryPipeline::isRounding))
                 || !scan.columns().containsAll(Expressions.getReferencedSymbols(value))) {
             Expressions.getOperands(value).forEach(operand -> addGroup(operand, hasFixedParameters));
             readColumns.addAll(columns);
@@ -244,10 +254,14 @@ addGroup(new Expression.Cast(SqlType.BIGINT, value, CastContext.EXPLICIT), hasFi
         addGroup(filter, true);
         String function = call.function().name();
         List<Expression> arguments = Lists.transform(call.arguments(), this::inlineSymbol);
-        if (function.equals("count") && call.distinct() && !hasJoin && listKeyColumn(arguments.getFirst()).equals(listPrimaryKey()) && !listPrimaryKey().isEmpty()) {
-return;
-}
-if (MEASURE_FUNCTIONS.contains(function) && !call.distinct()) {
+        if (function.equals("count")
+                && call.distinct()
+                && !hasJoin
+                && listKeyColumn(arguments.getFirst()).equals(listPrimaryKey())
+                && !listPrimaryKey().isEmpty()) {
+            return;
+        }
+        if (MEASURE_FUNCTIONS.contains(function) && !call.distinct()) {
             arguments.forEach(argument -> addMeasure(function.equals("avg") ? "sum" : function, argument));
         } else if (PartialMeasures.isExactDispersion(call)) {
             Expression value = LosslessCasts.stripCasts(arguments.getFirst());
@@ -267,7 +281,9 @@ if (MEASURE_FUNCTIONS.contains(function) && !call.distinct()) {
                 Expression value = inlineSymbol(input);
                 // The entries of one prefix are few enough. Otherwise the distinct values are a group.
                 if (prefix.isEmpty()
-                        && (call.distinct() || function.equals(TotalsPlan.SKETCH_FUNCTION) || listColumns(value).stream().allMatch(this::isSmallGroup))) {
+                        && (call.distinct()
+                                || function.equals(TotalsPlan.SKETCH_FUNCTION)
+                                || listColumns(value).stream().allMatch(this::isSmallGroup))) {
                     addGroup(value, true);
                 } else {
                     entryColumns.addAll(listColumns(value));
@@ -371,10 +387,10 @@ if (MEASURE_FUNCTIONS.contains(function) && !call.distinct()) {
     }
 
     boolean hasMeasures() {
-return !measures.isEmpty();
-}
+        return !measures.isEmpty();
+    }
 
-boolean needsEntries() {
+    boolean needsEntries() {
         return !entryColumns.isEmpty();
     }
 
@@ -391,7 +407,7 @@ boolean needsEntries() {
         List<Symbol> keys = Stream.concat(
                         scan.columns().stream().filter(prefix::contains), Stream.of(Objects.requireNonNull(time)))
                 .toList();
-        
+
         List<IndexDefinition.Key> groups = grouping.stream()
                 .sorted(Comparator.comparingInt(IndexDefinition.Key::columnId)
                         .thenComparing(key -> String.valueOf(key.expressionSql())))

@@ -31,17 +31,26 @@ public final class ProjectionFirstRows implements Operator {
     /** Each prefix takes its own round trips. */
     private static final int MAX_PREFIX_COUNT = 10_000;
 
+    /** Another projection yields this many entries faster than the prefixes are listed and read. */
+    private static final int MAX_FEW_ENTRY_COUNT = 100_000;
+
     private final Pipeline input;
     private final SortKey order;
     private final Expression maxRank;
     private final List<EntryPlan> plans;
     private final Operator tableRows;
 
-    /** Whether a run has listed the prefixes in vain. */
-    private volatile boolean hasTooManyPrefixes;
+    /** False without groups, and once a run has listed too many prefixes. */
+    private volatile boolean listsPrefixes;
 
     private ProjectionFirstRows(
-            Pipeline input, SortKey order, Expression maxRank, List<EntryPlan> plans, Operator tableRows) {
+            Pipeline input,
+            SortKey order,
+            Expression maxRank,
+            List<EntryPlan> plans,
+            Operator tableRows,
+            boolean hasGroups) {
+        this.listsPrefixes = hasGroups;
         this.input = input;
         this.order = order;
         this.maxRank = maxRank;
@@ -71,7 +80,9 @@ public final class ProjectionFirstRows implements Operator {
                 plans.addAll(EntryPlan.compilePlans(input, scan, outputs));
             }
         }
-        return plans.isEmpty() ? tableRows : new ProjectionFirstRows(input, order, maxRank, plans, tableRows);
+        return plans.isEmpty()
+                ? tableRows
+                : new ProjectionFirstRows(input, order, maxRank, plans, tableRows, !keys.isEmpty());
     }
 
     @Override
@@ -105,12 +116,17 @@ public final class ProjectionFirstRows implements Operator {
                         && (!candidate.includesNullTimes() || order.nullsFirst() == order.descending())
                         && EntryPlan.findPlan(plans, candidate, execution) != null;
         ProjectionSelection selection = binding.chooseOrderedEntries(isCandidate);
-        if (selection == null && !hasTooManyPrefixes) {
+        if (selection == null && listsPrefixes && !hasFewEntries(execution)) {
             selection = binding.choosePartialPrefix(isCandidate);
             selection = selection == null ? null : selection.completePrefixes(execution);
-            hasTooManyPrefixes = selection != null && selection.prefixes().rowCount() > MAX_PREFIX_COUNT;
+            listsPrefixes = selection == null || selection.prefixes().rowCount() <= MAX_PREFIX_COUNT;
         }
         return selection == null || selection.prefixes().rowCount() > MAX_PREFIX_COUNT ? null : selection;
+    }
+
+    private boolean hasFewEntries(Execution execution) {
+        long entryCount = input.access().getProjections().countRows(execution);
+        return entryCount >= 0 && entryCount <= MAX_FEW_ENTRY_COUNT;
     }
 
     /** Adds the batches that yield a row, until one ends with another time than the row of rank {@code rowCount} has. */

@@ -41,11 +41,11 @@ public final class ProjectionTopRows implements TopRowSource {
     private static final Symbol ORDINAL = new Symbol(Integer.MIN_VALUE / 8, SqlType.BIGINT);
 
     /** A search by extremes ends after this many ranges for each needed row, and as many for 16 more: its filter rejects too many rows. */
-private static final int MAX_RANGES_PER_ROW = 4;
+    private static final int MAX_RANGES_PER_ROW = 4;
 
-private static final int MAX_EXTREME_SEARCH_LIMIT = 1000;
+    private static final int MAX_EXTREME_SEARCH_LIMIT = 1000;
 
-private final Pipeline input;
+    private final Pipeline input;
     private final List<SortKey> keys;
     private final TopRowSource tableSource;
     private final ProjectionScans scans;
@@ -58,7 +58,7 @@ private final Pipeline input;
     private final Set<EntryPlan> keyPlans = new HashSet<>();
 
     private final Map<ProjectionScan, String> refusalsByScan = new HashMap<>();
-private final Map<ProjectionScan, Measure> extremesByScan = new HashMap<>();
+    private final Map<ProjectionScan, Measure> extremesByScan = new HashMap<>();
 
     private ProjectionTopRows(Pipeline input, List<SortKey> keys, List<Symbol> outputs, TopRowSource tableSource) {
         this.input = input;
@@ -80,10 +80,10 @@ private final Map<ProjectionScan, Measure> extremesByScan = new HashMap<>();
         Pipeline searched = input.removeRedundantSteps(sortSymbols);
         for (ProjectionScan scan : scans.listScans()) {
             Measure extreme = keys.isEmpty() ? null : ExtremeRanges.findMeasure(input, keys.getFirst(), scan);
-if (extreme != null) {
-extremesByScan.put(scan, extreme);
-}
-if (plans.addAll(EntryPlan.compilePlans(input, scan, allSymbols))) {
+            if (extreme != null) {
+                extremesByScan.put(scan, extreme);
+            }
+            if (plans.addAll(EntryPlan.compilePlans(input, scan, allSymbols))) {
                 continue;
             }
             List<EntryPlan> scanKeyPlans = keySymbols.isEmpty()
@@ -128,16 +128,25 @@ if (plans.addAll(EntryPlan.compilePlans(input, scan, allSymbols))) {
         ProjectionSelection ordered = binding.chooseOrderedEntries(selection -> hasPlan.test(selection)
                 && hasSortOrder(selection)
                 && (selection.getBoundColumnCount() > 0 || boundColumnCount == 0));
-        ProjectionSelection bounded = ordered != null || limit > MAX_EXTREME_SEARCH_LIMIT ? null : binding.chooseOrderedEntries(selection -> hasPlan.test(selection)
-    && extremesByScan.containsKey(selection.scan()) && !selection.includesNullTimes() && selection.getBoundColumnCount() == boundColumnCount);
-Rows rows = bounded == null ? null : new Search(bounded, limit, execution).tryFindRows(Search::tryReadByExtremes, "entries near the extremes");
-if (rows == null && ordered != null) {
-    rows = new Search(ordered, limit, execution).tryFindRows(Search::tryReadInOrder, "ordered entries");
-} else if (rows == null) {
-    ProjectionSelection selection = binding.chooseEntries(hasPlan, Long.MAX_VALUE);
-    rows = selection == null ? null : new Search(selection, limit, execution).tryFindRows(Search::tryReadAll, "entries");
-}
-return rows != null ? rows : tableSource.findRows(limit, execution);
+        ProjectionSelection bounded = ordered != null || limit > MAX_EXTREME_SEARCH_LIMIT
+                ? null
+                : binding.chooseOrderedEntries(selection -> hasPlan.test(selection)
+                        && extremesByScan.containsKey(selection.scan())
+                        && !selection.includesNullTimes()
+                        && selection.getBoundColumnCount() == boundColumnCount);
+        Rows rows = bounded == null
+                ? null
+                : new Search(bounded, limit, execution)
+                        .tryFindRows(Search::tryReadByExtremes, "entries near the extremes");
+        if (rows == null && ordered != null) {
+            rows = new Search(ordered, limit, execution).tryFindRows(Search::tryReadInOrder, "ordered entries");
+        } else if (rows == null) {
+            ProjectionSelection selection = binding.chooseEntries(hasPlan, Long.MAX_VALUE);
+            rows = selection == null
+                    ? null
+                    : new Search(selection, limit, execution).tryFindRows(Search::tryReadAll, "entries");
+        }
+        return rows != null ? rows : tableSource.findRows(limit, execution);
     }
 
     private boolean hasSortOrder(ProjectionSelection selection) {
@@ -171,11 +180,11 @@ return rows != null ? rows : tableSource.findRows(limit, execution);
 
         @Nullable
         Rows tryFindRows(Predicate<Search> tryRead, String source) {
-if (!tryRead.test(this)) {
+            if (!tryRead.test(this)) {
                 return null;
             }
             Rows entries = Rows.of(plan.getSymbols(), retained);
-            
+
             if (!keyPlans.contains(plan)) {
                 execution.recordProjectionUse(selection.scan().getName(), source);
                 return ProjectionSelection.processRows(
@@ -194,23 +203,28 @@ if (!tryRead.test(this)) {
         }
 
         private boolean tryReadByExtremes() {
-    ExtremeRanges ranges = new ExtremeRanges(selection, keys.getFirst(), Objects.requireNonNull(extremesByScan.get(selection.scan())), execution);
-    ReadLimit readLimit = new ReadLimit(selection);
-    for (int count = 0; count < MAX_RANGES_PER_ROW * (limit + 16); count++) {
-        ProjectionSelection range = ranges.takeRange(lastSortValue, keys.size() > 1);
-        if (range == null) {
-            return true;
-        } else if (!plan.tryReadEntries(range, TimeOrder.UNORDERED, null, execution, batch -> {
-                    addEntries(batch);
-                    return readLimit.tryAddRows(batch.rowCount());
-                }) || readLimit.isExceeded()) {
+            ExtremeRanges ranges = new ExtremeRanges(
+                    selection,
+                    keys.getFirst(),
+                    Objects.requireNonNull(extremesByScan.get(selection.scan())),
+                    execution);
+            ReadLimit readLimit = new ReadLimit(selection);
+            for (int count = 0; count < MAX_RANGES_PER_ROW * (limit + 16); count++) {
+                ProjectionSelection range = ranges.takeRange(lastSortValue, keys.size() > 1);
+                if (range == null) {
+                    return true;
+                } else if (!readLimit.tryAddRows(ranges.getLastRowCount())
+                        || !plan.tryReadEntries(range, TimeOrder.UNORDERED, null, execution, batch -> {
+                            addEntries(batch);
+                            return true;
+                        })) {
+                    return false;
+                }
+            }
             return false;
         }
-    }
-    return false;
-}
 
-private boolean tryReadInOrder() {
+        private boolean tryReadInOrder() {
             SortKey key = keys.getFirst();
             // A descending stream starts with the NULLs. If they sort last, they matter only if the other rows are too
             // few.

@@ -13,7 +13,7 @@ final class ReadLimit {
     }
 
     /** Returns whether the read may continue after {@code rowCount} more rows. */
-    boolean tryAddRows(int rowCount) {
+    boolean tryAddRows(long rowCount) {
         remainingRowCount -= rowCount;
         return !isExceeded();
     }

@@ -1,7 +1,5 @@
 package io.wharf.executor.local.projection;
 
-import io.wharf.executor.local.operator.JoinStep;
-import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.ProjectionColumns;
 import io.wharf.data.SqlType;
@@ -10,6 +8,8 @@ import io.wharf.data.VectorKind;
 import io.wharf.data.vector.DoubleVector;
 import io.wharf.data.vector.LongVector;
 import io.wharf.data.vector.RowBatch;
+import io.wharf.executor.local.operator.JoinStep;
+import io.wharf.executor.local.operator.LateralStep;
 import io.wharf.executor.local.operator.PercentileCall;
 import io.wharf.executor.local.operator.Pipeline;
 import io.wharf.executor.local.operator.Step;
@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class TotalsPlan {
     static final String SKETCH_FUNCTION = "wharf_sketch_approx_count_distinct";
-private static final Set<String> IDEMPOTENT_FUNCTIONS = Set.of("min", "max", SKETCH_FUNCTION, "bool_and", "bool_or", "every");
+    private static final Set<String> IDEMPOTENT_FUNCTIONS =
+            Set.of("min", "max", SKETCH_FUNCTION, "bool_and", "bool_or", "every");
 
     /** Bounds the budget of a join without equalities, such as that of each day to the totals in its range. */
     private static final long MAX_PAIR_COUNT = 4_000_000;
@@ -333,10 +334,15 @@ private static final Set<String> IDEMPOTENT_FUNCTIONS = Set.of("min", "max", SKE
 
         private boolean tryAddCall(Plan.AggregateCall call) {
             String name = call.function().name();
-if (name.equals("count") && call.distinct() && pipeline.getJoin() == null && repeatsNoRow(pipeline.getSteps()) && pipeline.isPrimaryKey(inlineSymbol(call.arguments().getFirst()))) {
-return tryAddCall(new Plan.AggregateCall(call.symbol(), call.function(), call.arguments(), false, call.filter(), List.of()));
-}
-if (name.equals(GroupingSets.FUNCTION_NAME)
+            if (name.equals("count")
+                    && call.distinct()
+                    && pipeline.getJoin() == null
+                    && repeatsNoRow(pipeline.getSteps())
+                    && pipeline.isPrimaryKey(inlineSymbol(call.arguments().getFirst()))) {
+                return tryAddCall(new Plan.AggregateCall(
+                        call.symbol(), call.function(), call.arguments(), false, call.filter(), List.of()));
+            }
+            if (name.equals(GroupingSets.FUNCTION_NAME)
                     || ((call.distinct() || IDEMPOTENT_FUNCTIONS.contains(name))
                             && streamInputs(call).allMatch(this::isUniform))) {
                 calls.add(call);
@@ -486,10 +492,10 @@ if (name.equals(GroupingSets.FUNCTION_NAME)
     }
 
     static boolean repeatsNoRow(List<Step> steps) {
-return steps.stream().noneMatch(step -> step instanceof JoinStep || step instanceof LateralStep);
-}
+        return steps.stream().noneMatch(step -> step instanceof JoinStep || step instanceof LateralStep);
+    }
 
-static Stream<Symbol> streamInputs(Plan.AggregateCall call) {
+    static Stream<Symbol> streamInputs(Plan.AggregateCall call) {
         return Stream.of(
                         call.arguments().stream(),
                         Stream.ofNullable(call.filter()),

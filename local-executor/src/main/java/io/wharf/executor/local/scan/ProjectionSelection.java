@@ -65,10 +65,10 @@ public record ProjectionSelection(
     }
 
     public ProjectionSelection selectTimes(long firstTime, long lastTime) {
-return new ProjectionSelection(scan, reader, prefixes, groupValues, firstTime, lastTime, false);
-}
+        return new ProjectionSelection(scan, reader, prefixes, groupValues, firstTime, lastTime, false);
+    }
 
-public ProjectionSelection selectPrefix(int prefixIndex) {
+    public ProjectionSelection selectPrefix(int prefixIndex) {
         return new ProjectionSelection(
                 scan,
                 reader,

@@ -1,6 +1,5 @@
 package io.wharf.table.projection.run;
 
-import java.util.stream.Stream;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.data.vector.RowStream;
 import io.wharf.table.TableStorage;
@@ -13,13 +12,14 @@ import io.wharf.table.projection.ProjectionShape;
 import io.wharf.table.projection.ProjectionShape.Measure;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the sum of stored and in-memory runs. Creating it reads nothing. A negative net count is error XX001, and an overload 53000. Thread-safe. */
 public final class RunReader implements ProjectionReader {
     private static final int SPLIT_COUNT = 64;
 
-private final PageReader pages;
+    private final PageReader pages;
     private final NodeCache nodes;
     private final SlidingTotals windows;
     private final RunLayout layout;
@@ -80,18 +80,27 @@ private final PageReader pages;
     }
 
     @Override
-public long[] splitTimes(long first, long last) {
-    TimeRanges.Range whole = new TimeRanges.Range(first, last, 0);
-    List<TimeRanges.Range> occupied = new RunSelection(new PageLoader(layout, pages, nodes), runs, new RowBatch(List.of(), 1))
-        .clipToEntries(new TimeRanges(List.of(whole), TimeRanges.NO_TAG)).ranges();
-    // The first and the last interval may be empty, so that each other one is shorter than the whole.
-    return Stream.concat(Stream.of(first), occupied.stream()
-            .flatMap(range -> range.splitRange(TimeBuckets.getBuckets(layout), SPLIT_COUNT).stream())
-            .flatMap(part -> part.last() < last ? Stream.of(part.first(), part.last() + 1) : Stream.of(part.first())))
-        .mapToLong(Long::longValue).distinct().toArray();
-}
+    public long[] splitTimes(long first, long last) {
+        TimeRanges.Range whole = new TimeRanges.Range(first, last, 0);
+        List<TimeRanges.Range> occupied = new RunSelection(
+                        new PageLoader(layout, pages, nodes), runs, new RowBatch(List.of(), 1))
+                .clipToEntries(new TimeRanges(List.of(whole), TimeRanges.NO_TAG))
+                .ranges();
+        // The first and the last interval may be empty, so that each other one is shorter than the whole.
+        return Stream.concat(
+                        Stream.of(first),
+                        occupied.stream()
+                                .flatMap(
+                                        range -> range.splitRange(TimeBuckets.getBuckets(layout), SPLIT_COUNT).stream())
+                                .flatMap(part -> part.last() < last
+                                        ? Stream.of(part.first(), part.last() + 1)
+                                        : Stream.of(part.first())))
+                .mapToLong(Long::longValue)
+                .distinct()
+                .toArray();
+    }
 
-@Override
+    @Override
     public RowStream readRows(
             Selection selection, List<Integer> columnIndexes, TimeOrder order, @Nullable Integer expectedRowCount) {
         return new EntryRows(SelectedEntries.openEntries(
