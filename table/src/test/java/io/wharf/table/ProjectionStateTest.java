@@ -174,8 +174,10 @@ public class ProjectionStateTest {
         assertEqualToScan(database.head);
     }
 
-    @Test
-    void discardsTheStagedSharesOfAMergeAtATimeFloor() {
+    /** The output of the merge keeps some entries, or none. */
+    @ParameterizedTest
+    @ValueSource(longs = {9000, 90_000})
+    void discardsTheStagedSharesOfAMergeAtATimeFloor(long lastTime) {
         completeBuild();
         for (int commit = 0; commit < 3; commit++) {
             int firstKey = KEY_COUNT + commit;
@@ -192,7 +194,7 @@ public class ProjectionStateTest {
             if (!hasFloor
                     && edit.isPresent()
                     && edit.get().getProjectionEdits(0).hasMergeShare()) {
-                ColumnRange range = new ColumnRange(PLAIN.getColumnById(1), 1000, 90_000);
+                ColumnRange range = new ColumnRange(PLAIN.getColumnById(1), 1000, lastTime);
                 database.commitWorkspace(new RangeDeletes(database.beginTransaction(), TABLE_ID, range)
                         .deleteRows()
                         .workspace());
