@@ -69,6 +69,21 @@ The other databases' inserts had a p99 of 15 ms. Their counts had 67 ms, on a no
 With 2 cores for each ingest node and 7x offered for a minute, one node completed about 240,000 rows/s and four 350,000, which was all that was offered. The four used
 1.2 cores each. Their inserts caught up, but their hot upserts stayed 11 s behind, probably because nodes take turns on those.
 
+## CPU at 1x and when idle
+
+One later profile of the baseline profile, a minute after the start, on 4 cores of a busy machine. It found no single large cost, and nothing was changed.
+
+| At 1x, without the compiler | ms for a commit of 500 rows |
+|---|---|
+| Sessions of the ingest node; its commit loop | 0.43; 0.17 |
+| Each storage node: its write loop; its mirror; the network and reads | 0.12; 0.06; 0.05 |
+
+The compiler still took 0.47 ms on the ingest node. The p99 was 20 ms, and that of the put between 5 and 7.
+
+An idle default cluster of ten processes used 0.45 cores in its first two minutes, and the compiler up to 0.2 more. The threads for heartbeats, leases and their
+storage requests took about 0.26. The timers of `SessionScheduler` and ZGC, at 100 a second in each node, took 0.03 each. A large gain thus needs fewer
+heartbeats, which delays failover, or heartbeats that are not stored.
+
 ## Not built
 
 - **Pipelined slots.** A storage node syncs one batch at a time, so they overlap only the network's part of a put. A fence would have to close several slots.
