@@ -69,7 +69,7 @@ final class SyntheticFiles {
 
     private static final long MICROS_PER_ROW = 20;
 
-    private static final int FILES_PER_COMMIT = 2000;
+    private static final int FILES_PER_COMMIT = 2000 * 15 / (15 + EXTRA_COLUMN_COUNT) / 8 * 8;
 
     private static final int FILES_PER_SET_OBJECT = 32;
 
