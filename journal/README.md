@@ -29,6 +29,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 
 - [Row identity, deletes and commit validation](row-identity.md)
 - [Deletion masks and id sets in storage](delete-runs.md)
+- [The descriptors of two million files](packed-descriptors.md)
 - [Deleting old rows](retention.md)
 - [Primary-key index](key-index.md)
 - [Stored indexes](stored-indexes.md)

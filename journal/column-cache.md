@@ -19,7 +19,7 @@ its CPU, the backlog reached 260 s, and 477,000 queries failed. No answer was wr
 
 ## Design
 
-Loading and eviction were later redesigned: see [cold start](cold-start.md).
+Loading and eviction were later redesigned: see [cold start](cold-start.md). Structures now [share files](packed-descriptors.md#the-column-caches-mappings).
 
 - **Small files stay in the heap.** Compaction replaces a flushed file within seconds, so writing its structures is wasted.
 - **Files are written through a channel and then mapped**, because a full disk is a fatal signal in a write through a mapping.

@@ -138,26 +138,11 @@ A table of 60 million rows with gaps and masks from 0.6 kept its counts and sums
 
 **The target of 0.002 bytes a row is missed on the real heap: it is 0.0027** for 12 columns and files of a million rows, so 2 million files take 5.5 GB. The accounting is about a quarter too low with
 ZGC's uncompressed references. Commits were no slower with those files than on the empty table, but the machine's noise exceeded any difference. The takeover took 0.6 s, by a node that had already loaded the state.
+[Packed descriptors](packed-descriptors.md) have since met that target.
 
 ## Streams
 
 A delete log was designed for them here, and not built: [streams](streams.md) compare two versions instead.
-
-## Two million descriptors (designed, not built)
-
-Of the 2,739 bytes, 1,110 are byte arrays (statistics, object keys, page directories), about 500 are protobuf objects, 320 are the handles of sets, and the rest are tree nodes and segments.
-
-| Step | Heap for 2 million files | Loading them |
-|---|---|---|
-| Today | 5.5 GB | All checkpoint chunks, about 2.3 GB. A million files without sets took 5.4 to 6.1 s, so expect 15 to 20 s |
-| Keep each descriptor, with its handles, as its serialized bytes, and parse it on use through a cache | About 1,500 bytes a file: 3 GB | The same bytes, with less parsing |
-| Leave the descriptors in their checkpoint chunks. A tree leaf stands for a chunk of 128 files: its id range, key range, column bounds and counts | About 2 KB a chunk, or 32 MB, plus a cache | The root's summaries, in about a second |
-
-The second step meets the heap target and changes only `StoredFile` and `TableSegment`. Only the third meets the takeover with a margin. It needs:
-
-- For the owner, which may not read a chunk in its loop: 24 bytes for each file in the heap (extent, deleted count, newest layer's change count), and the recent positions. `FileDeletes` and `RewritePositions` already need no descriptor.
-- Changes of a stored chunk as a small list of replaced files beside it, which a fold merges into a new chunk. Chunks thus move from `checkpoints/` to the data objects, with their garbage collection.
-- `getSegments`, `listObjects` and `TargetOrder` as streams, and a key range test for new files against the summaries.
 
 ## What remains
 
@@ -165,4 +150,4 @@ The second step meets the heap target and changes only `StoredFile` and `TableSe
 - A bulk write to tens of thousands of files, beside deletes in the same files, cannot finish within a reservation. The owner should hold those deletes itself while it loads their pages, and the file list should be an object.
 - The mask pages of a bulk write's targets are requested as its rows arrive, not in batches.
 - A query of the light lane waits for a missing page on its own thread.
-- Delete files (`IdDeletes`, `DeleteFile`, `DeleteFileCache`) can go once cluster format version 6 is no longer written. `StoredFile` and `Checkpoint` in `table.state` still do I/O themselves.
+- Delete files (`IdDeletes`, `DeleteFile`, `DeleteFileCache`) can go once cluster format version 6 is no longer written.

@@ -25,7 +25,7 @@ class PackageCycleTest {
     private static final Pattern DEPENDENCY =
             Pattern.compile("^ +io\\.wharf\\.(\\S+) +-> io\\.wharf\\.(\\S+)", Pattern.MULTILINE);
 
-    /** The packages of each set all depend on each other. See docs/known-issues.md. */
+    /** The packages of each set all depend on each other. See journal/packed-descriptors.md. */
     private static final Set<Set<String>> REMAINING_CYCLES = Set.of(
             Set.of("common", "common.memory"),
             Set.of("store", "store.protocol"),

@@ -27,11 +27,13 @@ final class PartBlock {
     /** This object, its record and its hash. */
     private static final int OVERHEAD_BYTES = 240;
 
+    private static final long MAX_DECODED_BYTES = 96 << 20;
+
     private static final Cache<PartBlock, List<RunPart>> DECODED_PARTS = MemoryPool.HEAP.registerCache(
             MemoryUse.INDEX_PARTS,
             Caffeine.newBuilder()
                     .weakKeys()
-                    .maximumWeight(MemoryUse.INDEX_PARTS.getLimitBytes())
+                    .maximumWeight(Math.min(MemoryUse.INDEX_PARTS.getLimitBytes(), MAX_DECODED_BYTES))
                     .<PartBlock, List<RunPart>>weigher(
                             (block, _) -> (int) (PART_COUNT * block.lastPart.estimateHeapBytes()))
                     .executor(Runnable::run)

@@ -11,16 +11,19 @@ import java.util.Queue;
  * because decoding them again is cheaper than recording each use. Thread-safe.
  */
 final class DecodedDescriptors implements RevocableMemory {
+    /** Uniform reads of a large table fill any capacity, and a miss takes microseconds. */
+    private static final long MAX_BYTES = Math.min(MemoryUse.FILE_DESCRIPTORS.getLimitBytes(), 96 << 20);
+
     static final DecodedDescriptors INSTANCE = createRegistered();
 
     // Guarded by this.
     private final Queue<PackedDescriptor> descriptors = new ArrayDeque<>();
     private long heapBytes;
-    private long capacityBytes = MemoryUse.FILE_DESCRIPTORS.getLimitBytes();
+    private long capacityBytes = MAX_BYTES;
 
     private static DecodedDescriptors createRegistered() {
         DecodedDescriptors cache = new DecodedDescriptors();
-        MemoryPool.HEAP.registerCache(MemoryUse.FILE_DESCRIPTORS, MemoryUse.FILE_DESCRIPTORS.getLimitBytes(), cache);
+        MemoryPool.HEAP.registerCache(MemoryUse.FILE_DESCRIPTORS, MAX_BYTES, cache);
         return cache;
     }
 
