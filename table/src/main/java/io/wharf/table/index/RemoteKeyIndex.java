@@ -54,7 +54,7 @@ public final class RemoteKeyIndex {
         return filter != null && collectCodes(keys, filter, 1).isEmpty();
     }
 
-    /** See {@link FileKeyIndexes#loadKeyIndex(ProbeKeys, IntPredicate)}. */
+    /** See {@link FileKeyIndexes#loadKeyIndex}. */
     public Optional<KeyIndex> loadEntries(ProbeKeys keys, IntPredicate isDeleted) {
         KeyIndex filter = findMappedFilter();
         if (filter == null && missCount.get() + keys.countKeys() > MAX_UNFILTERED_PROBE_COUNT) {
