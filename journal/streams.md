@@ -89,10 +89,12 @@ The ingest was offered 50,000 rows/s, which overloaded the 4 cores. So the lag a
 
 ## What remains
 
-- A distributed `MERGE` from 10 million updates and 100,000 deletes failed with 53200 at 900 MiB of worker memory, in the stage that has both the joins for
-  `metadata$isupdate` and the sort. It passed on one node with 450 MiB, and distributed without the deletes. Storing the flag in the derived tables would remove the joins.
+- The joins for `metadata$isupdate` use worker memory. With the sort of a distributed `MERGE`, 10 million updates and 100,000 deletes exhausted 900 MiB within 3 s,
+  although one node merges them with 450 MiB. Such a write now runs again undivided, and took 24 to 36 s. Storing the flag in the derived tables would remove the joins.
 - A node that lacks the position's version loads a whole checkpoint, and an image stores all descriptors of its table. Both should share pages with the head.
   Nothing was measured with more than a few hundred files.
 - A rewritten file is compared by all of its row ids, so the target of 100 ms is missed after a rewrite of about 100 files.
+- `SELECT FOR UPDATE` rewrites its rows, so they appear as updated.
+- A stream cannot start after its own transaction's writes, which needs a position at that commit.
 - An append-only stream is net: it omits rows that were deleted before it was read.
 - There is no `metadata$row_id`, no stream on a view, and no automatic retry of a competing consumer's 40001.

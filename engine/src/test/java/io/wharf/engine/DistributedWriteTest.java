@@ -41,6 +41,7 @@ class DistributedWriteTest extends EngineTestBase {
     /** Both tables have files in key order and unflushed rows, and the target has deleted rows. */
     @BeforeEach
     void loadTables() {
+        group.beforePartQuery = () -> {};
         group.firstWorkerHook = _ -> {};
         group.remoteQueryCount.set(0);
         group.finishedQueryCount.set(0);
@@ -145,6 +146,21 @@ class DistributedWriteTest extends EngineTestBase {
         assertThat(error.getDetail()).isEqualTo(expected.getDetail());
         assertThat(error.getSubject()).isEqualTo(expected.getSubject());
         assertThat(local.queryValue(SUMMARY)).isEqualTo(before);
+    }
+
+    @Test
+    void runsUndividedAfterAPartRunsOutOfMemory() {
+        local.execute("BEGIN; " + MERGE);
+        String expected = local.queryValue(SUMMARY);
+        local.execute("ROLLBACK");
+        AtomicInteger failureCount = new AtomicInteger();
+        group.beforePartQuery = () -> {
+            failureCount.incrementAndGet();
+            throw new WharfException(SqlState.OUT_OF_MEMORY, "out of memory");
+        };
+        remote.execute(MERGE);
+        assertThat(failureCount).hasPositiveValue();
+        assertThat(local.queryValue(SUMMARY)).isEqualTo(expected);
     }
 
     @ParameterizedTest

@@ -42,6 +42,9 @@ final class TestWriteGroup {
     /** Runs before each query of the first worker. */
     volatile Consumer<Cancellation> firstWorkerHook = _ -> {};
 
+    /** Runs before each query of all workers and of the coordinator's own parts. */
+    volatile Runnable beforePartQuery = () -> {};
+
     private final long minRowCount;
 
     TestWriteGroup() {
@@ -58,17 +61,35 @@ final class TestWriteGroup {
     }
 
     WriteSplitter startWorkers(QueryExecutor executor, TableStorage storage, RpcTransport transport) {
+        QueryExecutor partExecutor = new QueryExecutor() {
+            @Override
+            public PreparedQuery prepareQuery(Plan plan) {
+                beforePartQuery.run();
+                return executor.prepareQuery(plan);
+            }
+
+            @Override
+            public PreparedQuery prepareBulkQuery(Plan plan) {
+                beforePartQuery.run();
+                return executor.prepareBulkQuery(plan);
+            }
+
+            @Override
+            public void warmFiles(TableDefinition table, List<DataFile> files) {
+                executor.warmFiles(table, files);
+            }
+        };
         List<ScanPeer> peers = new ArrayList<>();
         for (int index = 0; index < WORKER_COUNT; index++) {
             ScanWorker worker = new ScanWorker(storage, GROUP_NAME);
             RpcServer server = transport.createServer();
             worker.registerHandlers(server);
-            new WriteWorker(worker, observeQueries(executor, index == 0), storage).registerHandler(server);
+            new WriteWorker(worker, observeQueries(partExecutor, index == 0), storage).registerHandler(server);
             InetSocketAddress address = server.bindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             peers.add(new ScanPeer("worker-" + index, address.getAddress().getHostAddress(), address.getPort()));
         }
         return new DistributedWriter(
-                new WriteWorker(new ScanWorker(storage, GROUP_NAME), executor, storage),
+                new WriteWorker(new ScanWorker(storage, GROUP_NAME), partExecutor, storage),
                 () -> peers,
                 transport,
                 new ScanSettings(

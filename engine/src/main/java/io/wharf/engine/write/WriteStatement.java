@@ -629,8 +629,8 @@ public final class WriteStatement {
                 return runParts(command, write, () -> split.get().runParts(target, scope::reportProgress));
             } catch (WharfException e) {
                 // A stage can compute a value for a row that a later join removes, so only an undivided run reports a
-                // data exception.
-                if (!e.getSqlState().isDataException()) {
+                // data exception. A stage also sorts its output, and so can need more memory than that run.
+                if (!e.getSqlState().isDataException() && e.getSqlState() != SqlState.OUT_OF_MEMORY) {
                     throw scope.redactError(e);
                 }
                 reservation.resetUsage();
