@@ -32,6 +32,12 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
     private static final int MAX_PART_COUNT = 4096;
     private static final int FILES_PER_MIN_WRITE = 128;
 
+    /** Each part writes a file, so even the lowest {@link #minRowCount} allows parts of this many rows. */
+    private static final long MIN_PART_LIMIT = 2000;
+
+    /** A part that looks up keys has at most about this fraction of the rows of another part. */
+    private static final int SEARCH_PART_DIVISOR = 8;
+
     /** Above this, {@link IntegerSeries#countRows} may be inexact. */
     private static final long MAX_SERIES_MAGNITUDE = 1L << 50;
 
@@ -93,9 +99,13 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
      */
     int countParts(long dividedRowCount, long repeatedRowCount) {
         long partRowCount = Math.clamp(
-                dividedRowCount / (2L * nodeCount * slotCount), Math.ceilDiv(minRowCount, 4), 2 * minRowCount);
+                dividedRowCount / (2L * nodeCount * slotCount), Math.ceilDiv(minRowCount, 4), getMaxPartRowCount());
         long affordableCount = Math.max(nodeCount, dividedRowCount / Math.max(1, repeatedRowCount));
         return Math.clamp(Math.min(Math.ceilDiv(dividedRowCount, partRowCount), affordableCount), 1, MAX_PART_COUNT);
+    }
+
+    private long getMaxPartRowCount() {
+        return 2 * Math.max(minRowCount, MIN_PART_LIMIT / 2);
     }
 
     /** Returns the fewest rows of a sorted file, and so of the source of a part that looks up keys. */
@@ -106,7 +116,7 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
     /** Returns the number of parts that look up the keys of {@code sourceRowCount} rows. Each part writes a file, so they are few. */
     int countSparseParts(long sourceRowCount) {
         long partCount = Math.min(sourceRowCount / getMinFileRowCount(), (long) nodeCount * slotCount);
-        return Math.clamp(Math.max(partCount, sourceRowCount / Math.ceilDiv(minRowCount, 4)), 1, MAX_PART_COUNT);
+        return Math.clamp(Math.max(partCount, sourceRowCount / (getMaxPartRowCount() / SEARCH_PART_DIVISOR)), 1, MAX_PART_COUNT);
     }
 
     /**
