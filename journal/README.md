@@ -56,6 +56,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Bulk writes: COPY and MERGE](bulk-writes.md)
 - [The key join and the paged Parquet layout](key-join.md)
 - [Distributed writes](distributed-writes.md)
+- [Bulk writes with projections and indexes](bulk-commits.md)
 - [Upserts with repeated keys](upsert-order.md)
 - [Write conflicts without locks](write-conflicts.md)
 - [One write plan and one loop for reruns: not built](write-reruns.md)

@@ -147,7 +147,6 @@ A delete log was designed for them here, and not built: [streams](streams.md) co
 ## What remains
 
 - Decoded id pages take 20 bytes for 64 ids, and could take 10.
-- A bulk write to tens of thousands of files, beside deletes in the same files, cannot finish within a reservation. The owner should hold those deletes itself while it loads their pages, and the file list should be an object.
-- The mask pages of a bulk write's targets are requested as its rows arrive, not in batches.
+- The commit of a bulk write [still grows with the files](bulk-commits.md#the-last-round) that it deletes from.
 - A query of the light lane waits for a missing page on its own thread.
 - Delete files (`IdDeletes`, `DeleteFile`, `DeleteFileCache`) can go once cluster format version 6 is no longer written.

@@ -92,7 +92,6 @@ merged runs, and each term of the correction, among others. The other two, a ref
 
 ## What remains
 
-- A bulk write reads its own files and its deleted rows again, after the statement. It encodes and uploads each entry twice: in one thread's run, and in the merge of those runs.
-- The coordinator of a distributed write merges the runs of all parts alone.
+- [Bulk writes](bulk-commits.md) have their own list.
 - A bulk write that catches up across a `VACUUM FULL` can commit an erased value as two entries that cancel. The next merge of both runs removes them.
 - The runs of pending rows are softly referenced, and no memory account counts them.

@@ -83,8 +83,6 @@ The gains of the second to the fifth were not measured by themselves; the shares
 
 - On the billion rows, before those four changes, upserts had a median of 63 ms and a p99 of 155 to 170 ms, against the goal of 50. An upsert has up to four dependent reads, each as slow as the slowest of its storage nodes: the key slot, the mask, the
   leaf of a run and the row slot. The key slot and the leaf [now overlap](contended-writes.md).
-- The `MERGE` of 500,000 rows took 16.4 s and about 4.5 GB, against 8 s and 4 GB. Its parts took 10.2 s and the key check 0.8 s; the other 5.4 s were not profiled. A bulk write still fetches each slot a second time for projections.
-- In a group of several nodes, a write that the local executor can answer runs its query twice, once to decide that it is not distributed. A `MERGE` of 16,000 rows then fetched 6.3 KB a row instead of 3.5.
+- The `MERGE` of 500,000 rows took 16.4 s and about 4.5 GB, against 8 s and 4 GB. [Bulk writes](bulk-commits.md) continues with it, and with the cost of encoding slots.
 - With random integer keys, the reference table takes 121 bytes a row instead of 78: 67 in files, and 10 in the runs of the key.
-- Encoding slots costs twice as much as encoding Parquet, and 60% of that is in strings.
 - The bases of partial rows are read by several threads, with one request for each file. Slots and pages are cached only in the heap.

@@ -116,7 +116,8 @@ record PartPlanner(DatabaseSnapshot snapshot, ZoneId timeZone, int nodeCount, in
     /** Returns the number of parts that look up the keys of {@code sourceRowCount} rows. Each part writes a file, so they are few. */
     int countSparseParts(long sourceRowCount) {
         long partCount = Math.min(sourceRowCount / getMinFileRowCount(), (long) nodeCount * slotCount);
-        return Math.clamp(Math.max(partCount, sourceRowCount / (getMaxPartRowCount() / SEARCH_PART_DIVISOR)), 1, MAX_PART_COUNT);
+        return Math.clamp(
+                Math.max(partCount, sourceRowCount / (getMaxPartRowCount() / SEARCH_PART_DIVISOR)), 1, MAX_PART_COUNT);
     }
 
     /**
