@@ -43,6 +43,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Garbage collection](garbage-collection.md)
 - [History: past versions, restore and clone](history.md)
 - [Changes and streams](streams.md)
+- [Incremental materialized views](incremental-views.md)
 - [Backup](backup.md)
 - [DDL that discards data, and changes of column types](destructive-ddl.md)
 

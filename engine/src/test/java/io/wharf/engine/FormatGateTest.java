@@ -1,5 +1,8 @@
 package io.wharf.engine;
 
+import io.wharf.table.state.DatabaseState;
+import io.wharf.data.ViewStates;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.ClusterFormat;
@@ -32,9 +35,22 @@ class FormatGateTest {
                 session.expectError(
                         "ALTER TABLE parcels SET (retention_column = created_at, retention_period = '1 day')", "55000");
 
+                session.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(weight) FROM parcels");
+                String refresh = "INSERT INTO parcels VALUES (now(), 1); COMMIT; REFRESH MATERIALIZED VIEW total";
+                session.execute(refresh);
+                session.expectError("ALTER MATERIALIZED VIEW total SET (target_lag = '1 hour', compute_group = etl)", "55000");
+                DatabaseState state = cluster.openDatabase("old").peekState();
+                assertThat(state.getPositions().asMap()).isEmpty();
+                assertThat(state.getCatalog().getRelations()).noneMatch(ViewStates::isStateTable);
+
                 cluster.getCatalog()
                         .updateTopology(topology -> topology.withFormatVersion(ClusterFormat.LATEST_VERSION));
                 session.execute(sql);
+                for (String expectedRow : List.of("2|full", "3|incremental")) {
+                    session.execute(refresh);
+                    assertThat(session.query("SELECT sum, refresh_mode FROM total, wharf_materialized_views"))
+                            .containsExactly(expectedRow);
+                }
             }
         }
     }

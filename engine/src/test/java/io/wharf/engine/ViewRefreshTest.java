@@ -1,5 +1,7 @@
 package io.wharf.engine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.data.ViewStates;
@@ -49,6 +51,7 @@ class ViewRefreshTest extends EngineTestBase {
     void namesTheReasonForAFullRefresh() {
         for (List<String> example : List.of(
                 List.of("SELECT id FROM sales WHERE at < now()", "calls now"),
+                List.of("SELECT id FROM sales WHERE at < current_timestamp(3)", "calls current_timestamp"),
                 List.of("SELECT id FROM sales WHERE random() < 2", "calls random"),
                 List.of("SELECT id, rank() OVER (ORDER BY amount) FROM sales", "window"),
                 List.of("SELECT id FROM sales ORDER BY id LIMIT 3", "LIMIT"),
@@ -146,6 +149,27 @@ class ViewRefreshTest extends EngineTestBase {
         assertThat(refreshView("SELECT note FROM sales")).isEqualTo("incremental");
         local.execute("UPDATE sales SET note = '5' WHERE id = 6");
         local.expectError("REFRESH MATERIALIZED VIEW v", "23505");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "America/Havana", "Pacific/Kiritimati"})
+    void recomputesWholeTimeBuckets(String zone) {
+        local.execute("SET timezone = '%s'".formatted(zone));
+        local.execute("INSERT INTO sales SELECT n, '2026-10-25Z'::timestamptz + (n - 1000) * interval '20 minutes' FROM generate_series(1000, 2000) n");
+        int remainder = 0;
+        for (String bucket : List.of(
+                "at::date",
+                "date_trunc('hour', at)",
+                "date_trunc('DAY', at)",
+                "date_trunc('month', at)::date",
+                "date_trunc('week', at AT TIME ZONE 'Pacific/Pago_Pago')")) {
+            String query = "SELECT %s AS bucket, count(DISTINCT id) FROM sales GROUP BY 1".formatted(bucket);
+            createView(query);
+            local.execute("DELETE FROM sales WHERE id % 390 = " + 7 * ++remainder);
+            assertThat(refreshView(query)).isEqualTo("incremental");
+            local.execute("UPDATE sales SET at = %s WHERE id = 150%d".formatted(remainder % 2 == 0 ? "NULL" : "'infinity'", remainder));
+            assertThat(refreshView(query)).isEqualTo("incremental");
+        }
     }
 
     @Test

@@ -115,6 +115,22 @@ class ViewScheduleTest extends EngineTestBase {
     }
 
     @Test
+    void followsPoliciesAndMembershipsWithoutAChangeOfRows() {
+        String owner = databaseName + "_owner";
+        local.execute("CREATE ROLE %s; CREATE ROLE %1$s_group".formatted(owner));
+        local.execute("""
+                GRANT SELECT ON accounts TO %s; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY second ON accounts TO %1$s_group USING (id = 2);
+                CREATE MATERIALIZED VIEW visible %s AS SELECT id FROM accounts; ALTER MATERIALIZED VIEW visible OWNER TO %1$s"""
+                .formatted(owner, SCHEDULE));
+        awaitRows("TABLE visible");
+        local.execute("CREATE POLICY first ON accounts USING (id = 1)");
+        awaitRows("TABLE visible", "1");
+        local.execute("GRANT %s_group TO %1$s".formatted(owner));
+        awaitRows("TABLE visible ORDER BY id", "1", "2");
+    }
+
+    @Test
     void needsTheOwnersUsageOfTheGroup() {
         String role = databaseName + "_analyst";
         local.execute("CREATE ROLE %s LOGIN".formatted(role));

@@ -6,11 +6,12 @@ import io.wharf.common.Cancellation;
 import io.wharf.common.FatalErrors;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.data.AccessKey;
 import io.wharf.data.RefreshSchedule;
 import io.wharf.data.SchemaCatalog;
 import io.wharf.data.TableDefinition;
-import io.wharf.data.ViewStates;
 import io.wharf.engine.views.RefreshRecords;
+import io.wharf.sql.system.SystemCatalog;
 import io.wharf.store.StoreUnavailableException;
 import io.wharf.table.proto.ChangePosition;
 import io.wharf.table.proto.RefreshRecord;
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +54,7 @@ final class DatabaseRefreshes {
     private final Set<Long> busyViewIds = ConcurrentHashMap.newKeySet();
     private final Map<Long, Integer> conflictCounts = new ConcurrentHashMap<>();
 
-    /** By view id, the {@link #definitionHash} at this node's last refresh. A changed policy or function changes no table. */
+    /** By view id, the result of {@link #hashInputs} at this node's last refresh. A changed policy or function changes no table. */
     private final Map<Long, Integer> refreshedHashes = new ConcurrentHashMap<>();
 
     private @Nullable SchemaCatalog catalog;
@@ -65,8 +67,8 @@ final class DatabaseRefreshes {
         this.cycleFactory = cycleFactory;
     }
 
-    /** Returns the names of the views whose last refresh has failed. */
-    List<String> startDueCycles(Executor workers) {
+    /** Returns the names of the views whose last refresh has failed. {@code roleHash} covers the roles and their memberships. */
+    List<String> startDueCycles(Executor workers, int roleHash) {
         DatabaseState state;
         try (PinnedSnapshot pin = database.acquireSnapshot(0, false)) {
             state = pin.getState();
@@ -74,18 +76,21 @@ final class DatabaseRefreshes {
         ViewGraph graph = new ViewGraph(state, groupName);
         if (!state.getCatalog().equals(catalog)) {
             catalog = state.getCatalog();
-            definitionHash = Objects.hash(Set.copyOf(ViewStates.listUserRelations(catalog)), catalog.getAccessLists());
+            definitionHash = catalog.getRelations().stream()
+                    .filter(relation -> !(relation instanceof TableDefinition) && !SystemCatalog.isTemporarySchema(relation.schemaName()))
+                    .mapToInt(Object::hashCode)
+                    .sum();
             components = graph.listComponents(ViewGraph.listScheduledViews(catalog));
             refreshedHashes.keySet().removeIf(id -> state.findTableState(id) == null);
         }
-        int hash = definitionHash;
+        int hash = 31 * definitionHash + roleHash;
         for (Set<TableDefinition> component : components) {
             List<Long> ids = component.stream().map(TableDefinition::id).toList();
             if (!Collections.disjoint(busyViewIds, ids)) {
                 continue;
             }
             List<TableDefinition> due =
-                    component.stream().filter(view -> isDue(view, state, graph)).toList();
+                    component.stream().filter(view -> isDue(view, state, graph, hash)).toList();
             if (!due.isEmpty()) {
                 busyViewIds.addAll(ids);
                 workers.execute(FatalErrors.guardTask(() -> {
@@ -111,10 +116,18 @@ final class DatabaseRefreshes {
     private boolean isOutdated(TableDefinition view, DatabaseState state, int hash) {
         return RefreshRecords.hasChanges(state, view.id())
                 || getRecord(state, view).getFailureCount() > 0
-                || !Objects.equals(refreshedHashes.get(view.id()), hash);
+                || !Objects.equals(refreshedHashes.get(view.id()), hashInputs(view, state, hash));
     }
 
-    private boolean isDue(TableDefinition view, DatabaseState state, ViewGraph graph) {
+    /** Adds the owners, grants and policies of {@code view} and its sources to {@code hash}, which covers the other definitions. */
+    private static int hashInputs(TableDefinition view, DatabaseState state, int hash) {
+        return hash
+                + Stream.concat(Stream.of(view.id()), getRecord(state, view).getSourceChangeCountsMap().keySet().stream())
+                        .mapToInt(id -> Objects.hashCode(state.getCatalog().getAccessLists().get(new AccessKey.Relation(id))))
+                        .sum();
+    }
+
+    private boolean isDue(TableDefinition view, DatabaseState state, ViewGraph graph, int hash) {
         RefreshSchedule schedule = Objects.requireNonNull(view.findSchedule());
         ChangePosition position = RefreshRecords.getPosition(state, view.id());
         long nowMicros = database.getHistory().readClockMicros();
@@ -132,7 +145,7 @@ final class DatabaseRefreshes {
                                         .sum()
                         >= USED_LAG_FRACTION * lagMicros
                 && records.stream().allMatch(record -> nowMicros >= computeRetryMicros(record))
-                && views.stream().anyMatch(member -> isOutdated(member, state, definitionHash));
+                && views.stream().anyMatch(member -> isOutdated(member, state, hash));
     }
 
     /** The backoff starts at a second, and doubles with each failure. */
@@ -168,7 +181,7 @@ final class DatabaseRefreshes {
     private boolean tryRefresh(RefreshCycle cycle, TableDefinition view, int hash) {
         try {
             cycle.refreshView(view, cancellation);
-            refreshedHashes.put(view.id(), hash);
+            refreshedHashes.put(view.id(), hashInputs(view, cycle.getState(), hash));
             conflictCounts.remove(view.id());
             return true;
         } catch (RuntimeException error) {

@@ -1,5 +1,6 @@
 package io.wharf.engine.refresh;
 
+import io.wharf.catalog.AccessPolicy;
 import io.wharf.catalog.Catalog;
 import io.wharf.catalog.DatabaseRecord;
 import io.wharf.catalog.NodeChooser;
@@ -27,6 +28,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +53,7 @@ public final class RefreshService implements AutoCloseable {
     private final SqlService engine;
     private final Catalog catalog;
     private final CommitService commits;
+    private final Supplier<AccessPolicy> cachedPolicy;
     private final NodeChooser chooser;
     private final Map<String, GroupNames> groupsByOwnedId = new HashMap<>();
     private final Map<String, DatabaseRefreshes> refreshesByDatabaseId = new ConcurrentHashMap<>();
@@ -60,8 +64,11 @@ public final class RefreshService implements AutoCloseable {
             Thread.ofPlatform().name("view-refresh-", 0).daemon().factory());
     private volatile List<FailingView> failingViews = List.of();
     private Topology lastTopology = Topology.EMPTY;
+    private @Nullable AccessPolicy lastPolicy;
+    private int roleHash;
 
-    public RefreshService(SqlService engine, Catalog catalog, CommitService commits) {
+    public RefreshService(SqlService engine, Catalog catalog, CommitService commits, Supplier<AccessPolicy> cachedPolicy) {
+        this.cachedPolicy = cachedPolicy;
         this.engine = engine;
         this.catalog = catalog;
         this.commits = commits;
@@ -84,9 +91,14 @@ public final class RefreshService implements AutoCloseable {
         ownedIds.forEach(id ->
                 runCheck(id, () -> commits.findFollowedState(id).ifPresent(state -> publishGroups(id, state))));
         assignDatabases(commits.getTopology());
+        AccessPolicy policy = cachedPolicy.get();
+        if (!refreshesByDatabaseId.isEmpty() && !policy.equals(lastPolicy)) {
+            lastPolicy = policy;
+            roleHash = policy.roles().hashCode();
+        }
         List<FailingView> failing = new ArrayList<>();
         refreshesByDatabaseId.forEach((id, refreshes) -> runCheck(
-                id, () -> refreshes.startDueCycles(workers).forEach(name -> failing.add(new FailingView(id, name)))));
+                id, () -> refreshes.startDueCycles(workers, roleHash).forEach(name -> failing.add(new FailingView(id, name)))));
         failingViews = List.copyOf(failing);
     }
 

@@ -36,6 +36,12 @@ final class Calls {
         return new Expression.Comparison(operator, value, createInteger(0));
     }
 
+    static Expression testRange(Expression value, Expression minimum, Expression maximum) {
+        return new Expression.And(List.of(
+                new Expression.Comparison(ComparisonOperator.GREATER_OR_EQUAL, value, minimum),
+                new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, value, maximum)));
+    }
+
     static Expression castValue(Expression value, SqlType type) {
         return value.type().equals(type) ? value : new Expression.Cast(type, value, CastContext.EXPLICIT);
     }

@@ -97,14 +97,18 @@ final class KeyRestriction {
                                     types.get(index), rows.getColumn(index).getValue(rowIndex)))
                             .distinct()
                             .toList();
-                    List<Expression> items = List.copyOf(values.stream()
-                            .filter(value -> value.value() != null)
-                            .toList());
+                    List<Expression.Constant> items = values.stream().filter(value -> value.value() != null).toList();
                     return new KeyColumn(
                             items.size() < values.size(),
-                            key -> items.isEmpty() ? Expressions.FALSE : new Expression.InList(key, items));
+                            key -> items.isEmpty() ? Expressions.FALSE : testMembership(key, items));
                 })
                 .toList();
+    }
+
+    private Expression testMembership(Expression key, List<Expression.Constant> values) {
+        Expression bounds = BucketRanges.boundColumn(key, values, tables.isUtc());
+        return Expressions.combineConjuncts(
+                Calls.appendElement(Expressions.splitConjuncts(bounds), new Expression.InList(key, List.copyOf(values))));
     }
 
     private List<KeyColumn> findRanges() {
@@ -126,9 +130,7 @@ final class KeyRestriction {
                 Expression maximum = new Expression.Constant(type, values.next());
                 ranges.add(new KeyColumn(
                         hasNull,
-                        key -> new Expression.And(List.of(
-                                new Expression.Comparison(ComparisonOperator.GREATER_OR_EQUAL, key, minimum),
-                                new Expression.Comparison(ComparisonOperator.LESS_OR_EQUAL, key, maximum)))));
+                        key -> Calls.testRange(key, minimum, maximum)));
             } else {
                 ranges.add(new KeyColumn(hasNull, _ -> Expressions.TRUE));
             }

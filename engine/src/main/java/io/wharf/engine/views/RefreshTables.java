@@ -1,5 +1,6 @@
 package io.wharf.engine.views;
 
+import java.time.ZoneOffset;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
@@ -117,6 +118,10 @@ final class RefreshTables {
             assignments.add(new Plan.Assignment(address, Calls.readSymbol(address)));
         }
         return new Plan.Project(new Plan.TableScan(table, columns, address), assignments);
+    }
+
+    boolean isUtc() {
+        return execution.createContext(workspace.getSnapshot()).session().getTimeZone().normalized().equals(ZoneOffset.UTC);
     }
 
     RowBatch readRows(Plan plan) {

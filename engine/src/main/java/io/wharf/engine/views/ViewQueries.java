@@ -1,5 +1,6 @@
 package io.wharf.engine.views;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.wharf.data.SqlType;
 import io.wharf.data.TypeKind;
 import io.wharf.sql.function.ScalarFunction;
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
 final class ViewQueries {
     private static final Set<String> USER_FUNCTION_NAMES = Set.of("current_user", "current_role", "user");
 
+    /** With one argument, these read the clock. */
+    private static final Set<String> CLOCK_FUNCTION_NAMES = Set.of("age", "current_time", "current_timestamp");
+
     private ViewQueries() {}
 
     /** Returns why the result of {@code query} can change while its tables, the time zone and the user do not. */
@@ -48,18 +52,17 @@ final class ViewQueries {
         return reasons.stream().findFirst();
     }
 
-    private static boolean isRepeatable(ScalarFunction function) {
-        return switch (function.volatility()) {
-            case IMMUTABLE -> true;
-            case VOLATILE -> false;
-            case STABLE ->
-                function.argumentTypes().isEmpty()
-                        ? USER_FUNCTION_NAMES.contains(function.name())
-                        : !(function.name().equals("age")
-                                        && function.argumentTypes().size() == 1)
-                                && Stream.concat(function.argumentTypes().stream(), Stream.of(function.resultType()))
-                                        .anyMatch(type -> getScalarKind(type).hasTimeZone());
-        };
+    /** A stable function qualifies if it is so only for converting its arguments from or to the session's time zone. */
+    @VisibleForTesting
+    static boolean isRepeatable(ScalarFunction function) {
+        if (function.volatility() != Volatility.STABLE) {
+            return function.volatility() == Volatility.IMMUTABLE;
+        }
+        return USER_FUNCTION_NAMES.contains(function.name())
+                || (!function.argumentTypes().isEmpty()
+                        && !(CLOCK_FUNCTION_NAMES.contains(function.name()) && function.argumentTypes().size() == 1)
+                        && Stream.concat(function.argumentTypes().stream(), Stream.of(function.resultType()))
+                                .anyMatch(type -> getScalarKind(type).hasTimeZone()));
     }
 
     /** Returns whether a call or a cast of {@code query} may depend on the session's time zone. */

@@ -1,5 +1,6 @@
 package io.wharf.engine.views;
 
+import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.TypeKind;
@@ -157,7 +158,7 @@ record ViewRows(TableDefinition view, RefreshTables tables, PlanDeltas deltas) {
                 Calls.copySymbols(candidates.outputs(), tables.symbols));
     }
 
-    /** Returns the indexes of the columns by which a row is searched: those of a unique index, or else the cheapest to compare. */
+    /** Returns the indexes of the columns by which a row is searched: those of a unique index, or else the indexed ones and the cheapest to compare. */
     private List<Integer> chooseSearchedColumns() {
         Set<Integer> uniqueIds = view.indexes().stream()
                 .filter(index -> index.isUnique() && !index.hasExpressions())
@@ -171,12 +172,16 @@ record ViewRows(TableDefinition view, RefreshTables tables, PlanDeltas deltas) {
                         && (uniqueIds.isEmpty()
                                 || uniqueIds.contains(view.columns().get(index).id())))
                 .sorted(Comparator.comparingInt(
-                        index -> rankType(view.columns().get(index).type())))
+                        index -> rankColumn(view.columns().get(index))))
                 .limit(MAX_SEARCHED_COLUMN_COUNT)
                 .toList();
     }
 
-    private static int rankType(SqlType type) {
-        return KeyRestriction.hasRange(type) || type.kind() == TypeKind.UUID ? 0 : Calls.hasExactEquality(type) ? 1 : 2;
+    private int rankColumn(ColumnDefinition column) {
+        SqlType type = column.type();
+        if (view.getIndexedColumnIds().get(column.id())) {
+            return 0;
+        }
+        return KeyRestriction.hasRange(type) || type.kind() == TypeKind.UUID ? 1 : Calls.hasExactEquality(type) ? 2 : 3;
     }
 }

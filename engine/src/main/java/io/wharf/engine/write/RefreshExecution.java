@@ -1,5 +1,7 @@
 package io.wharf.engine.write;
 
+import io.wharf.sql.plan.KeyPath;
+import io.wharf.sql.plan.Plans;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
@@ -48,7 +50,9 @@ record RefreshExecution(
 
     /** Returns empty after a data exception too, which only an undivided run reports. */
     private Optional<WriteSplitter.Result> trySplitInsert(Write write, Workspace target, DatabaseSnapshot source) {
+        // A divided write takes any scan with addresses for one of its own target.
         if (write.kind() != Write.Kind.INSERT
+                || Plans.containsNode(write.changes(), KeyPath::isTargetScan)
                 || FencingExecutor.needsFences(write.changes(), executor, createContext(source))) {
             return Optional.empty();
         }
