@@ -222,7 +222,8 @@ public final class Engine implements SqlService, AutoCloseable {
 
     /** Starts refreshing materialized views. The caller closes the result. */
     public RefreshService startRefreshService() {
-        RefreshService service = new RefreshService(this, services.catalog(), services.commitService(), services.policies()::peekPolicy);
+        RefreshService service =
+                new RefreshService(this, services.catalog(), services.commitService(), services.policies()::peekPolicy);
         services.refreshes().set(service);
         service.startTasks();
         return service;

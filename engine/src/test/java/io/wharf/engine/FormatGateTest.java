@@ -1,14 +1,14 @@
 package io.wharf.engine;
 
-import io.wharf.table.state.DatabaseState;
-import io.wharf.data.ViewStates;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.common.ClusterFormat;
+import io.wharf.data.ViewStates;
 import io.wharf.engine.admission.SessionMemory;
 import io.wharf.engine.admission.WriteLimits;
+import io.wharf.table.state.DatabaseState;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,7 +38,8 @@ class FormatGateTest {
                 session.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(weight) FROM parcels");
                 String refresh = "INSERT INTO parcels VALUES (now(), 1); COMMIT; REFRESH MATERIALIZED VIEW total";
                 session.execute(refresh);
-                session.expectError("ALTER MATERIALIZED VIEW total SET (target_lag = '1 hour', compute_group = etl)", "55000");
+                session.expectError(
+                        "ALTER MATERIALIZED VIEW total SET (target_lag = '1 hour', compute_group = etl)", "55000");
                 DatabaseState state = cluster.openDatabase("old").peekState();
                 assertThat(state.getPositions().asMap()).isEmpty();
                 assertThat(state.getCatalog().getRelations()).noneMatch(ViewStates::isStateTable);

@@ -1,7 +1,5 @@
 package io.wharf.engine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.data.ViewStates;
@@ -9,6 +7,8 @@ import io.wharf.table.state.DatabaseState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a refresh is incremental, and how it combines with other features. {@link ViewRefreshModelTest} covers the forms of queries. */
 class ViewRefreshTest extends EngineTestBase {
@@ -155,7 +155,8 @@ class ViewRefreshTest extends EngineTestBase {
     @ValueSource(strings = {"UTC", "America/Havana", "Pacific/Kiritimati"})
     void recomputesWholeTimeBuckets(String zone) {
         local.execute("SET timezone = '%s'".formatted(zone));
-        local.execute("INSERT INTO sales SELECT n, '2026-10-25Z'::timestamptz + (n - 1000) * interval '20 minutes' FROM generate_series(1000, 2000) n");
+        local.execute(
+                "INSERT INTO sales SELECT n, '2026-10-25Z'::timestamptz + (n - 1000) * interval '20 minutes' FROM generate_series(1000, 2000) n");
         int remainder = 0;
         for (String bucket : List.of(
                 "at::date",
@@ -167,7 +168,8 @@ class ViewRefreshTest extends EngineTestBase {
             createView(query);
             local.execute("DELETE FROM sales WHERE id % 390 = " + 7 * ++remainder);
             assertThat(refreshView(query)).isEqualTo("incremental");
-            local.execute("UPDATE sales SET at = %s WHERE id = 150%d".formatted(remainder % 2 == 0 ? "NULL" : "'infinity'", remainder));
+            local.execute("UPDATE sales SET at = %s WHERE id = 150%d"
+                    .formatted(remainder % 2 == 0 ? "NULL" : "'infinity'", remainder));
             assertThat(refreshView(query)).isEqualTo("incremental");
         }
     }

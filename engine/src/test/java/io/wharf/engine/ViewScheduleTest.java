@@ -121,12 +121,13 @@ class ViewScheduleTest extends EngineTestBase {
         local.execute("""
                 GRANT SELECT ON accounts TO %s; ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
                 CREATE POLICY second ON accounts TO %1$s_group USING (id = 2);
-                CREATE MATERIALIZED VIEW visible %s AS SELECT id FROM accounts; ALTER MATERIALIZED VIEW visible OWNER TO %1$s"""
-                .formatted(owner, SCHEDULE));
+                CREATE MATERIALIZED VIEW visible %s AS SELECT id FROM accounts; ALTER MATERIALIZED VIEW visible OWNER TO %1$s""".formatted(owner, SCHEDULE));
         awaitRows("TABLE visible");
         local.execute("CREATE POLICY first ON accounts USING (id = 1)");
         awaitRows("TABLE visible", "1");
         local.execute("GRANT %s_group TO %1$s".formatted(owner));
+        // A login makes the node read the roles now, instead of within seconds.
+        openSession(1).execute("SELECT 1");
         awaitRows("TABLE visible ORDER BY id", "1", "2");
     }
 

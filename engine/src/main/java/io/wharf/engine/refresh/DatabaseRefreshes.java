@@ -77,7 +77,8 @@ final class DatabaseRefreshes {
         if (!state.getCatalog().equals(catalog)) {
             catalog = state.getCatalog();
             definitionHash = catalog.getRelations().stream()
-                    .filter(relation -> !(relation instanceof TableDefinition) && !SystemCatalog.isTemporarySchema(relation.schemaName()))
+                    .filter(relation -> !(relation instanceof TableDefinition)
+                            && !SystemCatalog.isTemporarySchema(relation.schemaName()))
                     .mapToInt(Object::hashCode)
                     .sum();
             components = graph.listComponents(ViewGraph.listScheduledViews(catalog));
@@ -89,8 +90,9 @@ final class DatabaseRefreshes {
             if (!Collections.disjoint(busyViewIds, ids)) {
                 continue;
             }
-            List<TableDefinition> due =
-                    component.stream().filter(view -> isDue(view, state, graph, hash)).toList();
+            List<TableDefinition> due = component.stream()
+                    .filter(view -> isDue(view, state, graph, hash))
+                    .toList();
             if (!due.isEmpty()) {
                 busyViewIds.addAll(ids);
                 workers.execute(FatalErrors.guardTask(() -> {
@@ -122,8 +124,11 @@ final class DatabaseRefreshes {
     /** Adds the owners, grants and policies of {@code view} and its sources to {@code hash}, which covers the other definitions. */
     private static int hashInputs(TableDefinition view, DatabaseState state, int hash) {
         return hash
-                + Stream.concat(Stream.of(view.id()), getRecord(state, view).getSourceChangeCountsMap().keySet().stream())
-                        .mapToInt(id -> Objects.hashCode(state.getCatalog().getAccessLists().get(new AccessKey.Relation(id))))
+                + Stream.concat(
+                                Stream.of(view.id()),
+                                getRecord(state, view).getSourceChangeCountsMap().keySet().stream())
+                        .mapToInt(id -> Objects.hashCode(
+                                state.getCatalog().getAccessLists().get(new AccessKey.Relation(id))))
                         .sum();
     }
 

@@ -67,7 +67,8 @@ public final class RefreshService implements AutoCloseable {
     private @Nullable AccessPolicy lastPolicy;
     private int roleHash;
 
-    public RefreshService(SqlService engine, Catalog catalog, CommitService commits, Supplier<AccessPolicy> cachedPolicy) {
+    public RefreshService(
+            SqlService engine, Catalog catalog, CommitService commits, Supplier<AccessPolicy> cachedPolicy) {
         this.cachedPolicy = cachedPolicy;
         this.engine = engine;
         this.catalog = catalog;
@@ -98,7 +99,10 @@ public final class RefreshService implements AutoCloseable {
         }
         List<FailingView> failing = new ArrayList<>();
         refreshesByDatabaseId.forEach((id, refreshes) -> runCheck(
-                id, () -> refreshes.startDueCycles(workers, roleHash).forEach(name -> failing.add(new FailingView(id, name)))));
+                id,
+                () -> refreshes
+                        .startDueCycles(workers, roleHash)
+                        .forEach(name -> failing.add(new FailingView(id, name)))));
         failingViews = List.copyOf(failing);
     }
 

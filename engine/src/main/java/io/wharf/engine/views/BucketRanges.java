@@ -46,7 +46,9 @@ final class BucketRanges {
         while (!(operand instanceof Expression.Column)) {
             boolean changesZone = false;
             Expression step = operand;
-            if (step instanceof Expression.Cast cast && isTime(cast.type()) && cast.type().precision() == SqlType.UNSPECIFIED) {
+            if (step instanceof Expression.Cast cast
+                    && isTime(cast.type())
+                    && cast.type().precision() == SqlType.UNSPECIFIED) {
                 lengthMicros += cast.type().kind() == TypeKind.DATE ? DAY_MICROS : 0;
                 operand = cast.operand();
             } else if (step instanceof Expression.Call(var function, List<Expression> arguments)
@@ -67,7 +69,10 @@ final class BucketRanges {
             }
             if (!isTime(operand.type())) {
                 return Expressions.TRUE;
-            } else if (changesZone || (!isUtc && (step.type().kind().hasTimeZone() || operand.type().kind().hasTimeZone()))) {
+            } else if (changesZone
+                    || (!isUtc
+                            && (step.type().kind().hasTimeZone()
+                                    || operand.type().kind().hasTimeZone()))) {
                 marginMicros += ZONE_MARGIN_MICROS;
             }
         }
@@ -82,16 +87,19 @@ final class BucketRanges {
                     || Math.abs(value) > MAX_DAY_COUNT * DAY_MICROS / unitMicros) {
                 return Expressions.TRUE;
             }
-            ranges.add(Range.closed(value * unitMicros - marginMicros, value * unitMicros + lengthMicros + marginMicros));
+            ranges.add(
+                    Range.closed(value * unitMicros - marginMicros, value * unitMicros + lengthMicros + marginMicros));
         }
         Expression column = operand;
-        List<Expression> tests = (ranges.asRanges().size() > MAX_RANGE_COUNT ? Set.of(ranges.span()) : ranges.asRanges())
+        List<Expression> tests = (ranges.asRanges().size() > MAX_RANGE_COUNT
+                        ? Set.of(ranges.span())
+                        : ranges.asRanges())
                 .stream()
-                .map(range -> Calls.testRange(
-                        column,
-                        new Expression.Constant(column.type().removeModifiers(), range.lowerEndpoint()),
-                        new Expression.Constant(column.type().removeModifiers(), range.upperEndpoint())))
-                .toList();
+                        .map(range -> Calls.testRange(
+                                column,
+                                new Expression.Constant(column.type().removeModifiers(), range.lowerEndpoint()),
+                                new Expression.Constant(column.type().removeModifiers(), range.upperEndpoint())))
+                        .toList();
         return tests.size() == 1 ? tests.getFirst() : new Expression.Or(tests);
     }
 

@@ -97,7 +97,9 @@ final class KeyRestriction {
                                     types.get(index), rows.getColumn(index).getValue(rowIndex)))
                             .distinct()
                             .toList();
-                    List<Expression.Constant> items = values.stream().filter(value -> value.value() != null).toList();
+                    List<Expression.Constant> items = values.stream()
+                            .filter(value -> value.value() != null)
+                            .toList();
                     return new KeyColumn(
                             items.size() < values.size(),
                             key -> items.isEmpty() ? Expressions.FALSE : testMembership(key, items));
@@ -107,8 +109,8 @@ final class KeyRestriction {
 
     private Expression testMembership(Expression key, List<Expression.Constant> values) {
         Expression bounds = BucketRanges.boundColumn(key, values, tables.isUtc());
-        return Expressions.combineConjuncts(
-                Calls.appendElement(Expressions.splitConjuncts(bounds), new Expression.InList(key, List.copyOf(values))));
+        return Expressions.combineConjuncts(Calls.appendElement(
+                Expressions.splitConjuncts(bounds), new Expression.InList(key, List.copyOf(values))));
     }
 
     private List<KeyColumn> findRanges() {
@@ -128,9 +130,7 @@ final class KeyRestriction {
             if (hasRange(type)) {
                 Expression minimum = new Expression.Constant(type, values.next());
                 Expression maximum = new Expression.Constant(type, values.next());
-                ranges.add(new KeyColumn(
-                        hasNull,
-                        key -> Calls.testRange(key, minimum, maximum)));
+                ranges.add(new KeyColumn(hasNull, key -> Calls.testRange(key, minimum, maximum)));
             } else {
                 ranges.add(new KeyColumn(hasNull, _ -> Expressions.TRUE));
             }

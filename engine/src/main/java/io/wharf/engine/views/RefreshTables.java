@@ -1,6 +1,5 @@
 package io.wharf.engine.views;
 
-import java.time.ZoneOffset;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.SqlType;
@@ -20,6 +19,7 @@ import io.wharf.table.state.DatabaseState;
 import io.wharf.table.state.TableSubsets;
 import io.wharf.table.write.Workspace;
 import java.security.SecureRandom;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -121,7 +121,12 @@ final class RefreshTables {
     }
 
     boolean isUtc() {
-        return execution.createContext(workspace.getSnapshot()).session().getTimeZone().normalized().equals(ZoneOffset.UTC);
+        return execution
+                .createContext(workspace.getSnapshot())
+                .session()
+                .getTimeZone()
+                .normalized()
+                .equals(ZoneOffset.UTC);
     }
 
     RowBatch readRows(Plan plan) {

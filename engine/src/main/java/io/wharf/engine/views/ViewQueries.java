@@ -60,7 +60,8 @@ final class ViewQueries {
         }
         return USER_FUNCTION_NAMES.contains(function.name())
                 || (!function.argumentTypes().isEmpty()
-                        && !(CLOCK_FUNCTION_NAMES.contains(function.name()) && function.argumentTypes().size() == 1)
+                        && !(CLOCK_FUNCTION_NAMES.contains(function.name())
+                                && function.argumentTypes().size() == 1)
                         && Stream.concat(function.argumentTypes().stream(), Stream.of(function.resultType()))
                                 .anyMatch(type -> getScalarKind(type).hasTimeZone()));
     }

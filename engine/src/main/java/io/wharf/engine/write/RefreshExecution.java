@@ -1,7 +1,5 @@
 package io.wharf.engine.write;
 
-import io.wharf.sql.plan.KeyPath;
-import io.wharf.sql.plan.Plans;
 import io.wharf.common.WharfException;
 import io.wharf.data.vector.RowBatch;
 import io.wharf.engine.admission.WriteReservation;
@@ -11,7 +9,9 @@ import io.wharf.executor.ExecutionContext;
 import io.wharf.executor.QueryExecutor;
 import io.wharf.executor.WriteSplitter;
 import io.wharf.sql.command.Write;
+import io.wharf.sql.plan.KeyPath;
 import io.wharf.sql.plan.Plan;
+import io.wharf.sql.plan.Plans;
 import io.wharf.table.DatabaseSnapshot;
 import io.wharf.table.write.Workspace;
 import java.util.Map;

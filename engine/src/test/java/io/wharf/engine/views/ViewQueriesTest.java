@@ -17,6 +17,18 @@ class ViewQueriesTest {
                         .map(ScalarFunction::name)
                         .distinct()
                         .sorted())
-                .containsExactly("+", "-", "age", "current_role", "current_user", "date_part", "date_trunc", "extract", "make_timestamptz", "to_char", "to_timestamp", "user");
+                .containsExactly(
+                        "+",
+                        "-",
+                        "age",
+                        "current_role",
+                        "current_user",
+                        "date_part",
+                        "date_trunc",
+                        "extract",
+                        "make_timestamptz",
+                        "to_char",
+                        "to_timestamp",
+                        "user");
     }
 }
