@@ -54,10 +54,10 @@ change count needs nothing, because the head has the same rows.
 | The objects that an image lists are referenced | The first seed |
 | So are those of images in a database that shares objects | The 19th seed |
 | An image records its source version | The 19th seed |
-| The collector's edit compares the old position | None of 30 seeds. `keepsTheMoveOfAConsumerThatOvertakesTheCollector` was written for it |
-| A reader pins the position's version | None of 30 seeds. `keepsTheRowsOfAReaderAfterThePositionHasMoved` was written for it |
+| The collector's edit compares the old position | None of 30 seeds. `keepsTheMoveOfAConsumerThatOvertakesTheCollector` detects it |
+| A reader pins the position's version | Nothing, not even `keepsTheRowsOfAReaderAfterThePositionHasMoved`. The pin of the reader's own snapshot probably keeps those files too |
 
-The last two mutations were not repeated with the new tests. `ChangeModelTest` compares the SQL results with a model under flushes, compactions and folds,
+`ChangeModelTest` compares the SQL results with a model under flushes, compactions and folds,
 and `StreamPipelineTest` compares a copy with its source on a cluster whose nodes are killed.
 
 ## Measurements

@@ -2,17 +2,11 @@ package io.wharf.cluster.inprocess;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.wharf.catalog.ClusterStore;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.commit.log.LogFollower;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.maintenance.MaintenanceService;
-import io.wharf.maintenance.backup.BackupRestorer;
-import io.wharf.maintenance.backup.BackupWriter;
-import io.wharf.maintenance.backup.BucketLocation;
 import io.wharf.maintenance.collection.GarbageCollector;
-import io.wharf.maintenance.collection.StorageVerifier;
-import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.proto.ObjectReference;
 import io.wharf.table.state.DatabaseState;
@@ -74,15 +68,7 @@ class FoldLifecycleTest extends InProcessCluster {
                         .filter(row -> !row.getValue().equals(expectedValues.getOrDefault(row.getKey(), 0L))))
                 .isEmpty();
 
-        BucketLocation location = new BucketLocation(new InMemoryObjectStore());
-        var _ = new BackupWriter(store, createTableStorage(store), location).writeBackup();
-        InMemoryObjectStore target = new InMemoryObjectStore();
-        new BackupRestorer(location, null).restoreBackup(target);
-        ObjectStore restored = ClusterStore.openExisting(target);
-        assertThat(new StorageVerifier(restored, createTableStorage(restored))
-                        .verifyCluster()
-                        .problems())
-                .isEmpty();
+        ObjectStore restored = restoreFromBackup();
         LogFollower follower =
                 new LogFollower(new ManifestLog(restored, counters.database.getId()), createTableStorage(restored));
         follower.readToEnd();

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.catalog.Catalog;
+import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.Lease;
 import io.wharf.commit.log.ManifestLog;
 import io.wharf.commit.node.CommitOptions;
@@ -13,11 +14,15 @@ import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.duckdb.DuckDbInstance;
 import io.wharf.duckdb.DuckDbSettings;
+import io.wharf.maintenance.backup.BackupRestorer;
+import io.wharf.maintenance.backup.BackupWriter;
+import io.wharf.maintenance.backup.BucketLocation;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.collection.StorageVerifier;
 import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.TableStorage;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -212,6 +217,20 @@ abstract class InProcessCluster {
 
     StorageVerifier.Report verifyStorage() {
         return new StorageVerifier(store, createTableStorage(store)).verifyCluster();
+    }
+
+    /** Writes a backup, restores it into a new store, and verifies that store. */
+    ObjectStore restoreFromBackup() throws IOException {
+        BucketLocation location = new BucketLocation(new InMemoryObjectStore());
+        var _ = new BackupWriter(store, createTableStorage(store), location).writeBackup();
+        InMemoryObjectStore target = new InMemoryObjectStore();
+        new BackupRestorer(location, null).restoreBackup(target);
+        ObjectStore restored = ClusterStore.openExisting(target);
+        assertThat(new StorageVerifier(restored, createTableStorage(restored))
+                        .verifyCluster()
+                        .problems())
+                .isEmpty();
+        return restored;
     }
 
     /** Reads the counters on a new node, which has nothing but storage. */

@@ -4,17 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
-import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.maintenance.MaintenanceService;
-import io.wharf.maintenance.backup.BackupRestorer;
-import io.wharf.maintenance.backup.BackupWriter;
-import io.wharf.maintenance.backup.BucketLocation;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.collection.StorageVerifier;
-import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.index.IndexSize;
 import java.io.IOException;
@@ -105,15 +100,7 @@ class IndexLifecycleTest extends InProcessCluster {
 
     @Test
     void restoresPartsFromABackupAndReportsADamagedOne() throws IOException {
-        BucketLocation location = new BucketLocation(new InMemoryObjectStore());
-        var _ = new BackupWriter(store, createTableStorage(store), location).writeBackup();
-        InMemoryObjectStore target = new InMemoryObjectStore();
-        new BackupRestorer(location, null).restoreBackup(target);
-        ObjectStore restored = ClusterStore.openExisting(target);
-        assertThat(new StorageVerifier(restored, createTableStorage(restored))
-                        .verifyCluster()
-                        .problems())
-                .isEmpty();
+        ObjectStore restored = restoreFromBackup();
 
         String key = listPartKeys().getFirst();
         restored.putObject(key, restored.getObject(key).orElseThrow().content().substring(1));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.wharf.catalog.Catalog;
-import io.wharf.catalog.ClusterStore;
 import io.wharf.catalog.Role;
 import io.wharf.catalog.ScramVerifier;
 import io.wharf.commit.CommitService;
@@ -18,12 +17,8 @@ import io.wharf.common.SqlState;
 import io.wharf.data.SchemaChange;
 import io.wharf.data.ViewDefinition;
 import io.wharf.data.vector.RowBatch;
-import io.wharf.maintenance.backup.BackupRestorer;
-import io.wharf.maintenance.backup.BackupWriter;
-import io.wharf.maintenance.backup.BucketLocation;
 import io.wharf.maintenance.collection.GarbageCollector;
 import io.wharf.maintenance.collection.StorageVerifier;
-import io.wharf.store.InMemoryObjectStore;
 import io.wharf.store.ObjectStore;
 import io.wharf.table.checkpoint.TablePosition;
 import io.wharf.table.proto.ChangePosition;
@@ -185,15 +180,7 @@ class StreamLifecycleTest extends InProcessCluster {
             trimLog(node, counters, version);
         }
         assertThat(readPosition().hasImage()).isEqualTo(hasImage);
-        BucketLocation location = new BucketLocation(new InMemoryObjectStore());
-        var _ = new BackupWriter(store, createTableStorage(store), location).writeBackup();
-        InMemoryObjectStore target = new InMemoryObjectStore();
-        new BackupRestorer(location, null).restoreBackup(target);
-        ObjectStore restored = ClusterStore.openExisting(target);
-        assertThat(new StorageVerifier(restored, createTableStorage(restored))
-                        .verifyCluster()
-                        .problems())
-                .isEmpty();
+        ObjectStore restored = restoreFromBackup();
 
         String databaseId = new Catalog(restored)
                 .readTopology()
