@@ -36,7 +36,7 @@ The node's CPU for a query, on 18 million rows, with a window of 270 s whose bou
 | Median of the largest customer | 14 | 1.7 |
 | Its distinct destinations | 12 | 0.4 |
 
-Half of the 38 ms adds each run's totals to the result, and a third aggregates and sorts the groups. Windows with random lengths, as in `bench mixed`, gain nothing: 18 and 24 ms, 10.5 and 8.6, 8.0 and 6.3.
+Half of the 38 ms adds each run's totals to the result, and a third aggregates and sorts the groups. In 33 rounds beside updates and deletes on 10 million rows, such answers equalled a scan of their snapshot. Windows with random lengths, as in `bench mixed`, gain nothing: 18 and 24 ms, 10.5 and 8.6, 8.0 and 6.3.
 
 ## A cold node
 

@@ -1,11 +1,14 @@
 package io.wharf.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.io.Resources;
+import io.wharf.common.WharfException;
 import io.wharf.executor.local.cache.ColumnCache;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
@@ -65,6 +68,44 @@ class ProjectionAdviceTest extends ProjectionTestBase {
         SoftAssertions.assertSoftly(softly -> expectedSourcesBySql.forEach(
                 (sql, source) -> softly.check(() -> assertAnswer(local, sql, "\\w+: " + source))));
         local.execute("COMMIT");
+    }
+
+    @Test
+    void namesTheProjectionInARefusalUnlessAViewHidesRows() {
+        local.execute("CREATE ROLE hint_reader LOGIN");
+        local.execute("""
+            CREATE TABLE events AS SELECT n AS amount, date '2024-01-01' + n % 90 AS day FROM generate_series(1, 5000) n;
+            CREATE VIEW visible AS SELECT * FROM events WHERE amount > 1234;
+            CREATE TABLE unread AS SELECT n AS id FROM generate_series(1, 5000) n;
+            GRANT SELECT ON visible, unread TO hint_reader""");
+        cluster.compactTables(databaseName);
+        cluster.getLocalExecutor(1).getColumnCache().setMinAdvisedRowCount(100);
+        TestSession reader = openSession(1, "hint_reader");
+        reader.execute("SET read_consistency = strong");
+        String sql =
+                "SELECT (SELECT count(*) FROM visible WHERE day > '2024-01-02'), (SELECT id FROM unread WHERE id = $1)";
+        for (TestSession session : List.of(remote, reader)) {
+            session.execute(session.prepare(sql), -1L);
+        }
+        cluster.beforeRead = key -> {
+            if (key.endsWith(".parquet")) {
+                throw WharfException.createOverloaded("injected overload", Duration.ofSeconds(1));
+            }
+        };
+        try {
+            assertThat(getRefusalHint(remote, sql))
+                    .startsWith("retry_after_ms=1000. To avoid the scan: CREATE INDEX")
+                    .contains("1234");
+            assertThat(getRefusalHint(reader, sql)).isEqualTo("retry_after_ms=1000");
+        } finally {
+            cluster.beforeRead = _ -> {};
+        }
+    }
+
+    private static String getRefusalHint(TestSession session, String sql) {
+        return String.valueOf(
+                catchThrowableOfType(WharfException.class, () -> session.execute(session.prepare(sql), 7L))
+                        .getHint());
     }
 
     private static String readResource(String name) throws IOException {
