@@ -29,6 +29,25 @@ public final class Cancellation {
     private volatile @Nullable WharfException reason;
     private volatile RoleQuota quota = RoleQuota.NONE;
     private volatile OptionalLong deadlineNanos = OptionalLong.empty();
+    private volatile OptionalLong admissionNanos = OptionalLong.empty();
+
+    /** Returns an instance for a part of this statement, with its quota, deadline and admission. It is cancelled separately. */
+    public Cancellation createPart() {
+        Cancellation part = new Cancellation();
+        part.quota = quota;
+        part.deadlineNanos = deadlineNanos;
+        part.admissionNanos = admissionNanos;
+        return part;
+    }
+
+    /** Returns the {@link System#nanoTime} at which the statement was admitted as a whole. Queues do not refuse its work after that. */
+    public OptionalLong getAdmissionNanos() {
+        return admissionNanos;
+    }
+
+    public void recordAdmission(long nanos) {
+        admissionNanos = OptionalLong.of(nanos);
+    }
 
     /** Returns the mutable set of the queues that have admitted the statement, and so do not refuse its further work. */
     public Set<Object> getPassedAdmissions() {

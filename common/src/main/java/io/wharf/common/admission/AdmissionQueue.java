@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Grants a fixed number of permits to the roles in equal shares, and within a role in order of arrival. A request that has a deadline waits only
  * while it can still finish. The queue accepts a burst whole, and during an overload refuses new
- * requests that would wait too long. Those of the burst may wait longer, but not without limit. Thread-safe.
+ * requests that would wait too long. Those of the burst may wait longer, but not without limit. The work of a statement that was
+ * {@linkplain Cancellation#getAdmissionNanos admitted as a whole} is never refused, and is ordered by the time of that admission. Thread-safe.
  */
 public final class AdmissionQueue {
     private static final Duration MAX_EXPECTED_BURST_WAIT = Duration.ofSeconds(60);
@@ -34,7 +36,19 @@ public final class AdmissionQueue {
     /** The role of the permits that a caller releases itself. */
     private static final String NO_ROLE = "";
 
-    private record Waiter(CompletableFuture<Boolean> grant, String roleName, long arrivalNanos, long maxWaitNanos) {}
+    private static final long UNLIMITED_WAIT_NANOS = Long.MAX_VALUE;
+
+    /** Releases a permit when closed. */
+    public interface Permit extends AutoCloseable {
+        @Override
+        void close();
+    }
+
+    private record Waiter(CompletableFuture<Boolean> grant, String roleName, long arrivalNanos, long maxWaitNanos) {
+        boolean isRefusable() {
+            return maxWaitNanos != UNLIMITED_WAIT_NANOS;
+        }
+    }
 
     private final String resource;
     private final Ticker ticker;
@@ -61,24 +75,33 @@ public final class AdmissionQueue {
      * @param isAdmitted whether the work continues a query that has started, and so goes first and is never refused
      */
     public void runWithPermit(boolean isAdmitted, Cancellation cancellation, Runnable work) {
-        String roleName = cancellation.getQuota().roleName();
-        OptionalLong deadlineNanos = cancellation.getDeadlineNanos();
-        awaitGrant(
-                requestPermit(
-                        isAdmitted,
-                        roleName,
-                        deadlineNanos.isPresent() ? deadlineNanos.getAsLong() - System.nanoTime() : Long.MAX_VALUE),
-                cancellation);
-        long startNanos = ticker.read();
-        try {
+        try (Permit _ = awaitPermit(isAdmitted, cancellation)) {
             cancellation.throwIfCancelled();
             work.run();
-        } finally {
+        }
+    }
+
+    /** Waits for a permit of the statement's role, or throws 53000. See {@link #runWithPermit}. */
+    public Permit awaitPermit(boolean isAdmitted, Cancellation cancellation) {
+        String roleName = cancellation.getQuota().roleName();
+        OptionalLong deadlineNanos = cancellation.getDeadlineNanos();
+        OptionalLong admissionNanos = cancellation.getAdmissionNanos();
+        long nowNanos = System.nanoTime();
+        awaitGrant(
+                !isAdmitted && admissionNanos.isPresent()
+                        ? requestTaskPermit(roleName, nowNanos - admissionNanos.getAsLong())
+                        : requestPermit(
+                                isAdmitted,
+                                roleName,
+                                deadlineNanos.isPresent() ? deadlineNanos.getAsLong() - nowNanos : Long.MAX_VALUE),
+                cancellation);
+        long startNanos = ticker.read();
+        return () -> {
             if (!isAdmitted) {
                 recordServiceTime(roleName, ticker.read() - startNanos);
             }
             releasePermit(roleName);
-        }
+        };
     }
 
     synchronized void recordServiceTime(String roleName, long nanos) {
@@ -116,9 +139,12 @@ public final class AdmissionQueue {
         }
     }
 
-    /** Returns the first waiter of those whose role holds the fewest permits. */
+    /** Returns the oldest waiter of those whose role holds the fewest permits. */
     private Waiter findNextWaiter() {
-        return Collections.min(newWaiters, Comparator.comparingInt(waiter -> runningRoles.count(waiter.roleName)));
+        return Collections.min(
+                newWaiters,
+                Comparator.<Waiter>comparingInt(waiter -> runningRoles.count(waiter.roleName))
+                        .thenComparing((first, second) -> Long.signum(first.arrivalNanos - second.arrivalNanos)));
     }
 
     private void startWaiter(Waiter waiter) {
@@ -152,10 +178,16 @@ public final class AdmissionQueue {
     /** Refuses the newest requests of a burst, as far as they would wait too long, and those that have. Call it periodically. */
     public synchronized void refuseExcessRequests() {
         backlog.recordLength(newWaiters.size());
-        while (backlog.isOverloaded()
+        Iterator<Waiter> newest = newWaiters.descendingIterator();
+        while (newest.hasNext()
+                && backlog.isOverloaded()
                 && newWaiters.size() > limits.guaranteedWaitingCount()
                 && backlog.estimateDelayNanos(newWaiters.size()) > MAX_EXPECTED_BURST_WAIT.toNanos()) {
-            newWaiters.removeLast().grant.complete(false);
+            Waiter waiter = newest.next();
+            if (waiter.isRefusable()) {
+                newest.remove();
+                waiter.grant.complete(false);
+            }
         }
         long nowNanos = ticker.read();
         for (Waiter waiter : newWaiters) {
@@ -200,11 +232,21 @@ public final class AdmissionQueue {
         return grant;
     }
 
+    /** Like {@link #requestPermit(boolean, String, long)}, for a task of a statement that was admitted {@code ageNanos} ago. It is never refused. */
+    synchronized CompletableFuture<Boolean> requestTaskPermit(String roleName, long ageNanos) {
+        if (runningRoles.size() < permitCount) {
+            return CompletableFuture.completedFuture(runningRoles.add(roleName));
+        }
+        CompletableFuture<Boolean> grant = new CompletableFuture<>();
+        newWaiters.add(new Waiter(grant, roleName, ticker.read() - ageNanos, UNLIMITED_WAIT_NANOS));
+        return grant;
+    }
+
     /** Returns the longest service time that the present confirms. The median may be that of other queries, hours ago. */
     private long measureCurrentNanos(String roleName) {
         long nowNanos = ticker.read();
         long waitNanos = newWaiters.stream()
-                .filter(waiter -> waiter.roleName.equals(roleName))
+                .filter(waiter -> waiter.roleName.equals(roleName) && waiter.isRefusable())
                 .findFirst()
                 .map(waiter -> nowNanos - waiter.arrivalNanos)
                 .orElse(0L);

@@ -130,7 +130,9 @@ public final class ReadAdmission {
         // Refusals cannot shorten the latency of the store itself, so some reads always run.
         if (!admitsReads
                 && count >= LIMITS.guaranteedWaitingCount()
-                && (statement == null || !statement.getPassedAdmissions().contains(this))) {
+                && (statement == null
+                        || (statement.getAdmissionNanos().isEmpty()
+                                && !statement.getPassedAdmissions().contains(this)))) {
             throw LIMITS.createRefusal(resource);
         }
         if (statement != null) {

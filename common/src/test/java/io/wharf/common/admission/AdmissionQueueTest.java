@@ -151,6 +151,35 @@ class AdmissionQueueTest {
         assertThat(runaways.subList(2, 5)).noneMatch(CompletableFuture::isDone);
     }
 
+    @Test
+    void refusesNoTaskOfAnAdmittedStatement() {
+        List<CompletableFuture<Boolean>> flood = requestPermits(200);
+        CompletableFuture<Boolean> task = queue.requestTaskPermit("", -1);
+        finishRequests(5, Duration.ofMillis(500));
+        finishRequests(20, Duration.ofSeconds(2));
+        assertThat(flood.getLast()).isCompletedWithValue(false);
+        nowNanos += 2 * AdmissionQueue.MAX_ELAPSED_WAIT.toNanos();
+        queue.refuseExcessRequests();
+        assertThat(task).isNotDone();
+
+        queue.releasePermit();
+        assertThat(task).isCompletedWithValue(true);
+    }
+
+    @Test
+    void ordersTasksByTheAdmissionOfTheirStatements() {
+        CompletableFuture<Boolean> query = queue.requestPermit(false);
+        nowNanos += 10;
+        CompletableFuture<Boolean> youngTask = queue.requestTaskPermit("", 5);
+        CompletableFuture<Boolean> oldTask = queue.requestTaskPermit("", 20);
+
+        for (CompletableFuture<Boolean> expected : List.of(oldTask, query, youngTask)) {
+            assertThat(expected).isNotDone();
+            queue.releasePermit();
+            assertThat(expected).isCompletedWithValue(true);
+        }
+    }
+
     private List<CompletableFuture<Boolean>> requestPermits(int count) {
         return Stream.generate(() -> queue.requestPermit(false)).limit(count).toList();
     }

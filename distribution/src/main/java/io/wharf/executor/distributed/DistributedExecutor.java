@@ -20,7 +20,6 @@ import io.wharf.table.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -37,15 +36,12 @@ import org.slf4j.LoggerFactory;
 public final class DistributedExecutor implements QueryExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(DistributedExecutor.class);
 
-    /** Further queries run on one node, whose admission queue refuses an overload. */
-    private static final int MAX_DISTRIBUTED_QUERY_COUNT = 8;
-
     private final QueryTaskWorker localWorker;
     private final QueryExecutor singleNode;
     private final Supplier<List<ScanPeer>> peerSupplier;
     private final RpcTransport transport;
     private final ScanSettings settings;
-    private final Semaphore permits = new Semaphore(MAX_DISTRIBUTED_QUERY_COUNT);
+    private final GroupAdmission admission;
     private final LongAdder fallbackCount = new LongAdder();
     private final LongAdder failedPeerCount = new LongAdder();
 
@@ -60,6 +56,7 @@ public final class DistributedExecutor implements QueryExecutor {
         this.peerSupplier = peerSupplier;
         this.transport = transport;
         this.settings = settings;
+        this.admission = new GroupAdmission(settings.slotCount());
     }
 
     /** Returns the number of queries that ran on one node after a stage had failed. */
@@ -121,7 +118,7 @@ public final class DistributedExecutor implements QueryExecutor {
     private <T> Optional<T> tryDistribution(
             Plan plan, ExecutionContext context, Function<List<ScanPeer>, Optional<T>> work) {
         List<ScanPeer> peers = peerSupplier.get();
-        if (peers.isEmpty() || countLargestTableRows(plan, context) < settings.minRowCount() || !permits.tryAcquire()) {
+        if (peers.isEmpty() || countLargestTableRows(plan, context) < settings.minRowCount()) {
             return Optional.empty();
         }
         try {
@@ -134,8 +131,6 @@ public final class DistributedExecutor implements QueryExecutor {
             LOG.debug("the query runs on one node: {}", failure.getMessage());
             fallbackCount.increment();
             return Optional.empty();
-        } finally {
-            permits.release();
         }
     }
 
@@ -144,14 +139,20 @@ public final class DistributedExecutor implements QueryExecutor {
             Plan plan, ExecutionContext context, List<ScanPeer> peers, BiConsumer<QueryCoordinator, Stage> observer) {
         FragmentSizes sizes = new FragmentSizes(peers.size() + 1, settings.minRowCount());
         QueryTaskClient client = new QueryTaskClient(localWorker, peers, transport, settings, context);
-        try {
+        try (GroupAdmission.Query admitted = admission.createQuery(context.cancellation())) {
             TaskScheduler scheduler = new TaskScheduler(peers, settings, context.cancellation());
             QueryCoordinator coordinator =
                     new QueryCoordinator(client, scheduler, settings, sizes, countLargestTableRows(plan, context));
-            return PlanFragmenter.fragmentPlan(plan, context, sizes, coordinator::fillExchange)
+            return PlanFragmenter.fragmentPlan(plan, context, sizes, exchange -> {
+                        admitted.awaitAdmission();
+                        return coordinator.fillExchange(exchange);
+                    })
                     .map(stage -> {
                         StageTask task = new StageTask(stage.tables(), 0, 1, settings.nodeId());
+                        admitted.awaitAdmission();
                         List<TaskInput> inputs = coordinator.collectInputs(stage, task);
+                        // The last stage may call a function that runs another distributed query.
+                        admitted.close();
                         client.releaseOutputs(inputs);
                         failedPeerCount.add(
                                 peers.size() + 1L - scheduler.getNodeIds().size());

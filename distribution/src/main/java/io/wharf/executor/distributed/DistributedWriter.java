@@ -207,7 +207,12 @@ public final class DistributedWriter implements WriteSplitter {
     private WriteResponse runRemoteTask(ScanPeer peer, WriteRequest request, Cancellation cancellation) {
         try (PeerConnection connection = new PeerConnection(peer, transport, settings.pingTimeout())) {
             WriteResponse response = connection.callMethod(
-                    WriteWorker.RUN_TASK_METHOD_ID, request, WriteResponse.parser(), cancellation);
+                    WriteWorker.RUN_TASK_METHOD_ID,
+                    request.toBuilder()
+                            .setQuery(RemoteSession.addTimes(request.getQuery(), cancellation))
+                            .build(),
+                    WriteResponse.parser(),
+                    cancellation);
             if (response.hasError()) {
                 throw ErrorEncoding.decodeError(response.getError());
             }

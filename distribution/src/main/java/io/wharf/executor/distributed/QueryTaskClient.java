@@ -73,7 +73,8 @@ final class QueryTaskClient implements AutoCloseable {
                         outputId,
                         localWorker.runTask(request.build(), plan, task.restrictContext(context, cancellation)));
             }
-            PartRequest.Builder query = queryTemplate.toBuilder().setPlan(PlanEncoding.encodePlan(plan));
+            PartRequest.Builder query =
+                    RemoteSession.addTimes(queryTemplate, cancellation).setPlan(PlanEncoding.encodePlan(plan));
             task.tables().forEach(input -> query.addTables(TableSubsets.encodeSubset(input.table(), input.segments())));
             return new StageTask.Result(
                     nodeId,

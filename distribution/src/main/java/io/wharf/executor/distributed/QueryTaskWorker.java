@@ -73,7 +73,7 @@ public final class QueryTaskWorker {
     private PartResponse serveRequest(QueryTaskRequest request, Cancellation cancellation)
             throws InvalidProtocolBufferException {
         PartRequest query = request.getQuery();
-        scanWorker.checkOrigin(query);
+        scanWorker.acceptTask(query, cancellation);
         String outputId = request.getOutputId();
         cancellationsByOutputId.put(outputId, cancellation);
         try {

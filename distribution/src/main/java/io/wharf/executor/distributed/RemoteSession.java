@@ -1,5 +1,6 @@
 package io.wharf.executor.distributed;
 
+import io.wharf.common.Cancellation;
 import io.wharf.common.RoleQuota;
 import io.wharf.data.PartialSession;
 import io.wharf.data.SessionContext;
@@ -34,6 +35,15 @@ final class RemoteSession implements PartialSession {
                         .setMaxLargeQueryCount(quota.maxLargeQueryCount())
                         .setMaxSpillBytes(quota.maxSpillBytes()))
                 .build();
+    }
+
+    /** Returns {@code request} with the deadline and admission of {@code cancellation}, relative to now because the clocks of nodes differ. */
+    static PartRequest.Builder addTimes(PartRequest request, Cancellation cancellation) {
+        PartRequest.Builder builder = request.toBuilder();
+        long nowNanos = System.nanoTime();
+        cancellation.getDeadlineNanos().ifPresent(nanos -> builder.setRemainingNanos(nanos - nowNanos));
+        cancellation.getAdmissionNanos().ifPresent(nanos -> builder.setAdmissionAgeNanos(nowNanos - nanos));
+        return builder;
     }
 
     static RoleQuota decodeQuota(PartRequest request) {

@@ -16,7 +16,11 @@ import io.wharf.table.state.TableSubsets;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -76,6 +80,21 @@ public final class ScanWorker {
                 new WharfException(SqlState.QUERY_CANCELED, "the coordinator no longer needs the task")));
     }
 
+    /** Applies the statement's quota, admission and deadline to {@code cancellation}. The task then ends in time even if its coordinator is paused. */
+    void acceptTask(PartRequest request, Cancellation cancellation) {
+        checkOrigin(request);
+        cancellation.setQuota(RemoteSession.decodeQuota(request));
+        if (request.hasAdmissionAgeNanos()) {
+            cancellation.recordAdmission(System.nanoTime() - request.getAdmissionAgeNanos());
+        }
+        if (request.hasRemainingNanos()) {
+            cancellation.setDeadlineNanos(OptionalLong.of(System.nanoTime() + request.getRemainingNanos()));
+            Future<?> timeout = ForkJoinPool.commonPool()
+                    .schedule(() -> cancelPart(cancellation), request.getRemainingNanos(), TimeUnit.NANOSECONDS);
+            var _ = cancellation.addListener(() -> timeout.cancel(false));
+        }
+    }
+
     /** Refuses a request from another group or release. */
     void checkOrigin(PartRequest request) {
         if (request.getProtocolVersion() != PROTOCOL_VERSION
@@ -89,7 +108,6 @@ public final class ScanWorker {
 
     ExecutionContext createContext(PartRequest request, SessionContext session, Cancellation cancellation)
             throws InvalidProtocolBufferException {
-        cancellation.setQuota(RemoteSession.decodeQuota(request));
         return new ExecutionContext(
                 TableSubsets.decodeSnapshot(storage, request.getTablesList()),
                 List.of(),

@@ -192,8 +192,7 @@ final class TaskScheduler {
 
         private void startAttempt(int taskIndex, String nodeId) {
             waitingIndexes.removeIf(index -> index == taskIndex);
-            Cancellation attemptCancellation = new Cancellation();
-            attemptCancellation.setQuota(cancellation.getQuota());
+            Cancellation attemptCancellation = cancellation.createPart();
             Attempt<R> attempt = new Attempt<>(
                     taskIndex,
                     nodeId,

@@ -95,7 +95,7 @@ public final class WriteWorker {
 
     private ByteString serveRequest(ByteString bytes, Cancellation cancellation) throws InvalidProtocolBufferException {
         WriteRequest request = WriteRequest.parseFrom(bytes);
-        scanWorker.checkOrigin(request.getQuery());
+        scanWorker.acceptTask(request.getQuery(), cancellation);
         try {
             return runTask(request, new RemoteSession(request.getQuery().getSession()), cancellation)
                     .toByteString();

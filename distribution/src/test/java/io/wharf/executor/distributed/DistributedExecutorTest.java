@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.wharf.common.Cancellation;
+import io.wharf.common.RoleQuota;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.common.rpc.RpcServer;
@@ -24,11 +26,16 @@ import io.wharf.table.DatabaseSnapshot;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -371,6 +378,56 @@ class DistributedExecutorTest {
         assertThatThrownBy(() -> startQuery(AGGREGATE_SQL, cancellation).readAllBatches())
                 .isSameAs(reason);
         assertThat(cancelled).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void workerCancelsTaskAtTheDeadlineWithoutItsCoordinator() {
+        Cancellation cancellation = new Cancellation();
+        cancellation.setDeadlineNanos(OptionalLong.of(System.nanoTime()));
+        CompletableFuture<Boolean> cancelled = new CompletableFuture<>();
+        group.addWorker(TestGroup.GROUP_NAME, (_, context) -> awaitCancellation(context, cancelled));
+
+        assertThat(startQuery(AGGREGATE_SQL, cancellation).readAllBatches()).isNotEmpty();
+        assertThat(cancelled).isDone();
+    }
+
+    @Test
+    void refusesExcessQueryBeforeItsFirstTask() {
+        addHealthyWorkers(1);
+        compareResults(AGGREGATE_SQL);
+        Set<String> startedRoles = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        CountDownLatch started = new CountDownLatch(2);
+        beforeRun = context -> {
+            assertThat(context.cancellation().getAdmissionNanos()).isPresent();
+            if (startedRoles.add(context.cancellation().getQuota().roleName())) {
+                started.countDown();
+            }
+            resumed.join();
+        };
+        var admitted = Stream.of("first", "second")
+                .map(roleName -> {
+                    Cancellation cancellation = new Cancellation();
+                    cancellation.setQuota(new RoleQuota(roleName, RoleQuota.NO_LIMIT, RoleQuota.NO_LIMIT));
+                    return CompletableFuture.supplyAsync(
+                            () -> startQuery(AGGREGATE_SQL, cancellation).readAllBatches(), Thread::startVirtualThread);
+                })
+                .toList();
+        try {
+            assertThat(Uninterruptibles.awaitUninterruptibly(started, Duration.ofMinutes(1)))
+                    .isTrue();
+            Cancellation excess = new Cancellation();
+            excess.setDeadlineNanos(OptionalLong.of(System.nanoTime()));
+            assertThatThrownBy(() -> startQuery(AGGREGATE_SQL, excess))
+                    .isInstanceOfSatisfying(
+                            WharfException.class,
+                            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.INSUFFICIENT_RESOURCES));
+            assertThat(startedRoles).containsExactlyInAnyOrder("first", "second");
+        } finally {
+            resumed.complete(true);
+        }
+        admitted.forEach(rows -> assertThat(rows.join()).isNotEmpty());
+        assertThat(coordinator.get().getFailedPeerCount()).isZero();
     }
 
     private static TestGroup createGroup(long memoryBytes, Duration pingTimeout, Duration stragglerTimeout) {

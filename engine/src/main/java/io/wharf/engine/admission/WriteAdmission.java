@@ -71,6 +71,7 @@ public final class WriteAdmission {
         }
         try {
             bulkPermits.acquirePermit(limits.bulkQueueTimeout(), cancellation);
+            cancellation.recordAdmission(System.nanoTime());
             return true;
         } finally {
             queuedAccount.addBytes(-heldBytes);

@@ -66,9 +66,7 @@ final class LaneRace {
 
     /** The result also serves the later reads of rows, so its listener lasts as long as the statement. */
     private static Cancellation deriveCancellation(Cancellation statement) {
-        Cancellation derived = new Cancellation();
-        derived.setQuota(statement.getQuota());
-        derived.setDeadlineNanos(statement.getDeadlineNanos());
+        Cancellation derived = statement.createPart();
         var _ = statement.addListener(() -> {
             try {
                 statement.throwIfCancelled();
