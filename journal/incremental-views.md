@@ -59,12 +59,13 @@ Times are psql's, in seconds, on a node that does not own the database. Each is 
 | 30,000 scattered updates | 0.14 | 0.11 | 0.49 | 1.83 |
 | One customer, with 1,000 sales | | | 0.49, 0.34 | 0.61, 0.58 |
 | 3 million inserts | 0.12 | 0.12 | 0.80 | 1.38 |
-| 2 million adjacent updates | 0.39 | 2.81 before `BucketRanges` | 1.21 | 5.95 |
+| 2 million adjacent updates | 0.39 | 2.81, and 0.92 with `BucketRanges` | 1.21 | 5.95 |
 
 The first refreshes of the large view miss the target of 1 s. We take that to be the load of its columns into the cache, but did not profile it.
 
 For 40 s, 50,000 inserts and 1,000 updates of random old rows arrived each second, with a target lag of 5 s. The first view's refreshes took 0.09 to 0.79 s, and its sampled lag was at most 4.2 s.
-The second, whose `max` has a tie in every 10,000th row, took 2.2 to 11 s for each, and lagged by up to 15.6 s, before `BucketRanges`.
+The second, whose `max` has a tie in every 10,000th row, took 2.2 to 11 s for each, and lagged by up to 15.6 s, before `BucketRanges`. We did not repeat that run.
+At the end, all four views agreed with their queries, the largest by its count and sums.
 
 ## What remains
 

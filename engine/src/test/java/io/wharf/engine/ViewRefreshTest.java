@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.wharf.data.ViewStates;
 import io.wharf.table.state.DatabaseState;
+import io.wharf.table.write.Changes;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a refresh is incremental, and how it combines with other features. {@link ViewRefreshModelTest} covers the forms of queries. */
+@Tag("slow")
 class ViewRefreshTest extends EngineTestBase {
     private static final String DAILY =
             "SELECT at::date AS day, count(*), sum(amount), avg(amount), max(id) FROM sales GROUP BY 1";
@@ -172,6 +175,37 @@ class ViewRefreshTest extends EngineTestBase {
                     .formatted(remainder % 2 == 0 ? "NULL" : "'infinity'", remainder));
             assertThat(refreshView(query)).isEqualTo("incremental");
         }
+    }
+
+    @Test
+    void refreshesInFullFromAStalePosition() {
+        createView(DAILY);
+        local.execute("DELETE FROM sales WHERE id < 9");
+        var expiry = Changes.createBuilder();
+        readState().getPositions().asMap().forEach((key, position) -> {
+            if (key.holderId() != key.tableId()) {
+                expiry.addPositionEdits(key.startEdit()
+                        .setIsMaintenance(true)
+                        .setExpected(position)
+                        .setReplacement(position.toBuilder().setIsStale(true)));
+            }
+        });
+        var _ = cluster.openDatabase(databaseName).commitMaintenance(Changes.finishCommit(expiry));
+        assertThat(refreshView(DAILY)).contains("stale");
+        local.execute("DELETE FROM sales WHERE id < 19");
+        assertThat(refreshView(DAILY)).isEqualTo("incremental");
+    }
+
+    @Test
+    void keepsItsPositionAfterACancellation() {
+        String query =
+                "SELECT id, count(*) FROM sales, generate_series(1, 1 + amount::int / 100 * 200000) m, generate_series(1, 1 + amount::int / 100 * 200000) n WHERE m * 7 % n = 0 GROUP BY id";
+        createView(query);
+        local.execute("UPDATE sales SET amount = 500 WHERE id = 1; SET statement_timeout = 200");
+        local.expectError("REFRESH MATERIALIZED VIEW v", "57014");
+        local.execute("RESET statement_timeout");
+        local.execute("DELETE FROM sales WHERE id = 1");
+        assertThat(refreshView(query)).isEqualTo("incremental");
     }
 
     @Test

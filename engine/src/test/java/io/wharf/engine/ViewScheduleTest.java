@@ -10,9 +10,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The node of the group ingest owns the database, and that of etl refreshes its views. */
+@Tag("slow")
 class ViewScheduleTest extends EngineTestBase {
     private static final String SCHEDULE = "WITH (target_lag = '1 second', compute_group = etl)";
 
