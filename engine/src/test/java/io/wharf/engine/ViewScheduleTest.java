@@ -99,6 +99,30 @@ class ViewScheduleTest extends EngineTestBase {
     }
 
     @Test
+    void neverMixesVersionsOfTwoTablesBesideARefreshOfOneSource() throws Exception {
+        String schedule = "WITH (target_lag = '1 hour', compute_group = etl)";
+        local.execute("CREATE TABLE ledger CLONE accounts");
+        local.execute("CREATE MATERIALIZED VIEW debit %s AS SELECT sum(balance) FROM accounts".formatted(schedule));
+        local.execute("CREATE MATERIALIZED VIEW credit %s AS SELECT sum(balance) FROM ledger".formatted(schedule));
+        local.execute("CREATE MATERIALIZED VIEW gap %s AS SELECT debit.sum - credit.sum FROM debit, credit"
+                .formatted(schedule));
+        String transfer = "UPDATE accounts SET balance = balance + 1; UPDATE ledger SET balance = balance + 1";
+        TestSession writer = openSession(0);
+        for (int round = 0; round < 15; round++) {
+            writer.execute(transfer);
+            runConcurrently(2, index -> {
+                if (index == 0) {
+                    local.execute("REFRESH MATERIALIZED VIEW gap");
+                } else {
+                    writer.execute(transfer);
+                    writer.execute("REFRESH MATERIALIZED VIEW debit");
+                }
+            });
+            assertThat(local.query("TABLE gap")).containsExactly("0");
+        }
+    }
+
+    @Test
     void reportsAndRetriesAFailure() {
         local.execute("SET timezone = 'Asia/Tokyo'");
         local.execute("""

@@ -52,7 +52,7 @@ public final class RefreshRecords {
                 || differsInChangeCounts(state, record.getBaseChangeCountsMap());
     }
 
-    private static boolean differsInChangeCounts(DatabaseState state, Map<Long, Long> countsByTableId) {
+    static boolean differsInChangeCounts(DatabaseState state, Map<Long, Long> countsByTableId) {
         return countsByTableId.entrySet().stream()
                 .anyMatch(entry -> state.findTableState(entry.getKey()) == null
                         || state.getTableState(entry.getKey()).getChangeCount() != entry.getValue());

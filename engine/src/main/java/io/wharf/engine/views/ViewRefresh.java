@@ -97,7 +97,7 @@ public final class ViewRefresh {
             // A concurrent refresh has done the work.
             return new WriteSplitter.Result(before, 0);
         }
-        sources.describeVersions(record);
+        sources.describeVersions(view, record);
         SessionContext settings = execution.createContext(before.getSnapshot()).session();
         Optional<String> untracedInput = ViewQueries.findUntracedInput(insert.changes());
         record.setTimeZone(session.getTimeZoneName()).setHasUntracedInput(untracedInput.isPresent());

@@ -3,6 +3,7 @@ package io.wharf.engine.views;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
 import io.wharf.data.ColumnDefinition;
+import io.wharf.data.RefreshSchedule;
 import io.wharf.data.TableDefinition;
 import io.wharf.sql.plan.Plan;
 import io.wharf.sql.plan.Plans;
@@ -86,8 +87,11 @@ final class ViewSources {
                 .map(table -> "the transaction has changed \"%s\"".formatted(table.name()));
     }
 
-    /** Records the versions of the sources. In a cycle, throws if two of them reflect different versions of one table. */
-    void describeVersions(RefreshRecord.Builder record) {
+    /**
+     * Records the versions of the sources of {@code view}. In a cycle, throws if two of them reflect different versions of one table, or if
+     * one of the same group is newer than the cycle.
+     */
+    void describeVersions(TableDefinition view, RefreshRecord.Builder record) {
         RefreshSession.Cycle cycle = session.findCycle();
         Map<Long, Long> baseCounts = new HashMap<>();
         for (TableDefinition table : tablesById.values()) {
@@ -95,6 +99,9 @@ final class ViewSources {
                     ? MIXED_CHANGE_COUNT
                     : getEnd(table).getTableState(table.id()).getChangeCount();
             record.putSourceChangeCounts(table.id(), changeCount);
+            if (cycle != null && isNewerThanCycle(table, view, cycle)) {
+                throw TableErrors.createSerializationFailure("a concurrent refresh of \"%s\"".formatted(table.name()));
+            }
             RefreshRecord upstream =
                     table.findSchedule() == null ? null : RefreshRecords.findRecord(workspace, table.id());
             (upstream == null ? Map.of(table.id(), changeCount) : upstream.getBaseChangeCountsMap())
@@ -106,6 +113,19 @@ final class ViewSources {
                     }));
         }
         record.putAllBaseChangeCounts(baseCounts);
+    }
+
+    /** Returns whether {@code source} has the group of {@code view}, and another refresh has given it changes from after the start of {@code cycle}. */
+    private boolean isNewerThanCycle(TableDefinition source, TableDefinition view, RefreshSession.Cycle cycle) {
+        RefreshSchedule sourceSchedule = source.findSchedule();
+        RefreshSchedule schedule = view.findSchedule();
+        ChangePosition position = RefreshRecords.getPosition(workspace.getBase(), source.id());
+        return sourceSchedule != null
+                && schedule != null
+                && sourceSchedule.groupName().equals(schedule.groupName())
+                && position.getVersion() > cycle.state().getVersion()
+                && RefreshRecords.differsInChangeCounts(
+                        cycle.state(), position.getRefresh().getBaseChangeCountsMap());
     }
 
     private static WharfException createMixedVersionsError(TableDefinition source) {
