@@ -172,3 +172,4 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 - [Keeping projections equal to their tables](projection-deltas.md)
 - [The main job on a billion rows, with projections and row slots](full-size-with-projections.md)
 - [Admitting large queries by deadline and role](fair-admission.md)
+- [One cost model for loads and builds](cost-model.md)

@@ -1,6 +1,8 @@
 package io.wharf.engine.incremental;
 
 import com.google.common.collect.Streams;
+import io.wharf.common.cost.BreakEven;
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -29,7 +31,7 @@ final class DecodedColumns {
 
     private final LongPredicate memoryReserver;
     private final Map<FileColumn, ColumnVector> vectors = new ConcurrentHashMap<>();
-    private final Map<FileColumn, Long> decodedRowCounts = new ConcurrentHashMap<>();
+    private final Map<FileColumn, BreakEven> pageReads = new ConcurrentHashMap<>();
     private long sizeBytes;
     private volatile boolean full;
 
@@ -62,13 +64,17 @@ final class DecodedColumns {
     private @Nullable ColumnVector findColumn(DataFile file, ColumnDefinition column, long pageRowCount) {
         FileColumn key = new FileColumn(file.getObjectKey(), column);
         ColumnVector decoded = vectors.get(key);
-        if (decoded == null
-                && !full
-                && decodedRowCounts.merge(key, pageRowCount, Long::sum) - pageRowCount >= file.getRowCount()) {
-            decoded = RowReader.readPositions(file, List.of(column), Indexes.createRange(0, file.getRowCount()))
-                    .getColumn(0);
-            keepColumn(key, decoded);
+        if (decoded != null || full) {
+            return decoded;
         }
+        BreakEven reads = pageReads.computeIfAbsent(key, _ -> BreakEven.createCumulative());
+        if (!reads.hasPaid(ReadCosts.DECODED_VALUE_NANOS * file.getRowCount())) {
+            reads.addCost(ReadCosts.DECODED_VALUE_NANOS * pageRowCount);
+            return null;
+        }
+        decoded = RowReader.readPositions(file, List.of(column), Indexes.createRange(0, file.getRowCount()))
+                .getColumn(0);
+        keepColumn(key, decoded);
         return decoded;
     }
 

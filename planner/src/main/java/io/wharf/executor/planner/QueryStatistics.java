@@ -1,5 +1,6 @@
 package io.wharf.executor.planner;
 
+import io.wharf.common.cost.ReadCosts;
 import java.time.Duration;
 
 /**
@@ -8,7 +9,7 @@ import java.time.Duration;
  * runs concurrently with itself, is a dashboard's and is never kept away. Thread-safe.
  */
 final class QueryStatistics {
-    static final int BREAK_EVEN_RUN_COUNT = 10;
+    static final int BREAK_EVEN_RUN_COUNT = ReadCosts.SCANS_PER_LOAD_AND_SUMMARY;
     private static final long MIN_SLOW_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MIN_TABLE_ROW_COUNT = 2_000_000;
 

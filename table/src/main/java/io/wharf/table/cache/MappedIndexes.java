@@ -3,11 +3,14 @@ package io.wharf.table.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.wharf.common.Cancellation;
 import io.wharf.common.SqlState;
 import io.wharf.common.WharfException;
+import io.wharf.common.cost.BreakEven;
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.table.WorkerPool;
 import io.wharf.table.key.KeyIndex;
 import io.wharf.table.proto.ObjectReference;
@@ -21,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,16 +48,9 @@ public final class MappedIndexes {
         }
     }
 
-    private static final Duration USAGE_PERIOD = Duration.ofMinutes(1);
     private static final long MEASUREMENT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int MAX_TRACKED_OBJECT_COUNT = 30_000;
     private static final int MAX_BACKGROUND_LOADS = 4;
-
-    /** A byte that is read by range costs this many downloaded bytes. */
-    private static final int RANGE_COST_FACTOR = 2;
-
-    /** While half of the cache is free, a read of any key index counts this many times towards the next load of one. */
-    private static final int FREE_CAPACITY_CREDIT_FACTOR = 8;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(MappedIndexes.class);
 
@@ -64,11 +59,11 @@ public final class MappedIndexes {
     private final ObjectTransfers transfers;
     private final WorkerPool workers;
     private final SharedLoads<String, KeyIndex> loads = new SharedLoads<>();
-    private final AtomicLong creditBytes = new AtomicLong();
+    private final BreakEven credit = BreakEven.createCumulative();
     private final Semaphore loadPermits = new Semaphore(MAX_BACKGROUND_LOADS);
-    private final Cache<String, AtomicLong> readBytesByKey = Caffeine.newBuilder()
+    private final Cache<String, BreakEven> readsByKey = Caffeine.newBuilder()
             .maximumSize(MAX_TRACKED_OBJECT_COUNT)
-            .expireAfterWrite(USAGE_PERIOD)
+            .expireAfterAccess(BreakEven.WINDOW)
             .build();
 
     // Guarded by this.
@@ -113,26 +108,35 @@ public final class MappedIndexes {
 
     /** Returns whether a caller that needs {@code readBytes} of an object of {@code sizeBytes} should map it. */
     public boolean admitMapping(Kind kind, String key, long sizeBytes, long readBytes) {
-        return readBytes >= sizeBytes / RANGE_COST_FACTOR
-                && (cache.isComplete(key) || loads.isRunning(key) || tryReserveCapacity(kind, sizeBytes));
+        return ReadCosts.estimateRangeReadNanos(readBytes) >= ReadCosts.estimateDownloadNanos(sizeBytes)
+                && tryAdmitSize(kind, key, sizeBytes);
+    }
+
+    private boolean tryAdmitSize(Kind kind, String key, long sizeBytes) {
+        return cache.isComplete(key) || loads.isRunning(key) || tryReserveCapacity(kind, sizeBytes);
     }
 
     /** Counts a read of {@code readBytes} of an unmapped index, and starts {@code load} once the recent reads justify it. */
     public void recordRead(Kind kind, ObjectReference object, long readBytes, Supplier<KeyIndex> load) {
-        AtomicLong recentBytes = readBytesByKey.get(object.getKey(), _ -> new AtomicLong());
-        long totalBytes = recentBytes.addAndGet(readBytes);
+        long readNanos = ReadCosts.estimateRangeReadNanos(readBytes);
+        long loadNanos = ReadCosts.estimateDownloadNanos(object.getSizeBytes());
+        BreakEven reads = readsByKey.get(object.getKey(), _ -> BreakEven.createWindowed(Ticker.systemTicker()));
+        reads.addCost(readNanos);
+        boolean isPaid = reads.hasPaid(loadNanos);
+        // While half of the cache is free, a read of any key index counts towards the next load of one.
         if (cache.getSizeBytes() < directory.getCapacityBytes() / 2) {
-            totalBytes = Math.max(totalBytes, creditBytes.addAndGet(FREE_CAPACITY_CREDIT_FACTOR * readBytes));
+            credit.addFreeCapacityCredit(readNanos);
+            isPaid |= credit.hasPaid(loadNanos);
         }
-        if (!loadPermits.tryAcquire()) {
+        if (!isPaid || !loadPermits.tryAcquire()) {
             return;
         }
-        if (!admitMapping(kind, object.getKey(), object.getSizeBytes(), totalBytes)) {
+        if (!tryAdmitSize(kind, object.getKey(), object.getSizeBytes())) {
             loadPermits.release();
             return;
         }
-        recentBytes.set(0);
-        creditBytes.updateAndGet(credit -> Math.max(0, credit - object.getSizeBytes() / RANGE_COST_FACTOR));
+        reads.clearBalance();
+        credit.deductCost(loadNanos);
         // After a failure, the reads continue by block.
         var _ = workers.submitTask(load).whenComplete((_, _) -> loadPermits.release());
     }

@@ -3,6 +3,7 @@ package io.wharf.table.index;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.table.MemoryRows;
@@ -25,12 +26,8 @@ public final class KeyCache {
 
     private static final int MAX_UNCACHED_ROW_COUNT = 32;
 
-    // A filter is loaded once the reads that it could have saved reach this multiple of its size.
-    private static final double LOAD_THRESHOLD = 0.5;
-    private static final double FULL_CACHE_LOAD_THRESHOLD = 4;
-
-    /** The bytes whose download takes as long as a round trip. */
-    private static final int ROUND_TRIP_BYTES = 256 << 10;
+    /** A filter that evicts others costs this many times its download. */
+    private static final int EVICTION_FACTOR = 4;
 
     private static final int MAX_BACKGROUND_LOAD_COUNT = 4;
 
@@ -66,7 +63,7 @@ public final class KeyCache {
         for (IndexRun run : runs) {
             for (RunPart part : run.getParts()) {
                 missingBytes += findFilter(part) == null ? part.getDescriptor().getFilterBytes() : 0;
-                if (missingBytes > ROUND_TRIP_BYTES) {
+                if (missingBytes > ReadCosts.ROUND_TRIP_BYTES) {
                     return false;
                 }
             }
@@ -86,15 +83,17 @@ public final class KeyCache {
             filters.put(part.getDescriptor().getObject().getKey(), filter);
             return filter;
         };
-        if (part.estimateProbeBytes(keyCount) >= (long) sizeBytes + ROUND_TRIP_BYTES) {
+        if (part.estimateProbeBytes(keyCount) >= (long) sizeBytes + ReadCosts.ROUND_TRIP_BYTES) {
             return load.get();
         }
         var eviction = filters.policy().eviction().orElseThrow();
         boolean fits = eviction.weightedSize().orElse(0) + sizeBytes <= eviction.getMaximum();
+        long chargedBytes = fits ? sizeBytes / ReadCosts.RANGE_READ_FACTOR : (long) sizeBytes * EVICTION_FACTOR;
         if (loadingParts.size() < MAX_BACKGROUND_LOAD_COUNT
-                && part.countUnfilteredReads(
-                        keyCount,
-                        ROUND_TRIP_BYTES + (long) (sizeBytes * (fits ? LOAD_THRESHOLD : FULL_CACHE_LOAD_THRESHOLD)))
+                && part.getUnfilteredReads()
+                        .tryRestart(
+                                ReadCosts.estimateDownloadNanos(part.estimateProbeBytes(keyCount)),
+                                ReadCosts.estimateDownloadNanos(ReadCosts.ROUND_TRIP_BYTES + chargedBytes))
                 && loadingParts.add(part)) {
             // After a failure, searches continue without the filter.
             var _ = storage.getIndexReaders().submitTask(load).whenComplete((_, _) -> loadingParts.remove(part));

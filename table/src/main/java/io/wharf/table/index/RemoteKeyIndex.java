@@ -1,5 +1,6 @@
 package io.wharf.table.index;
 
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.table.TableStorage;
 import io.wharf.table.cache.CachedObject;
 import io.wharf.table.cache.MappedIndexes;
@@ -28,9 +29,6 @@ public final class RemoteKeyIndex {
 
     /** A larger part of an index is not copied to the heap. */
     private static final int MAX_SUBSET_DIVISOR = 8;
-
-    /** The bytes whose download takes as long as a round trip. */
-    private static final int ROUND_TRIP_BYTES = 256 << 10;
 
     private static final int MAX_SPARSE_KEY_COUNT = 16;
 
@@ -125,7 +123,7 @@ public final class RemoteKeyIndex {
 
     /** Returns the cost of a search of an unmapped index, as a number of downloaded bytes. */
     public static long estimateReadBytes(long codeCount) {
-        return ROUND_TRIP_BYTES + codeCount * ObjectTrailer.BLOCK_BYTES;
+        return ReadCosts.ROUND_TRIP_BYTES + codeCount * ObjectTrailer.BLOCK_BYTES;
     }
 
     /** Returns null if the filter is useless or does not fit in the cache. */

@@ -3,6 +3,7 @@ package io.wharf.table.index;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.wharf.common.cost.BreakEven;
 import io.wharf.table.TableStorage;
 import io.wharf.table.encoding.ByteRange;
 import io.wharf.table.page.PageAddress;
@@ -38,8 +39,7 @@ final class RunPart {
 
     private static final int UNPAGED_PROBE_BYTES = 16 << 10;
 
-    /** Guarded by this. */
-    private long unfilteredReadBytes;
+    private final BreakEven unfilteredReads = BreakEven.createCumulative();
 
     RunPart(IndexPart descriptor) {
         firstKey = descriptor.getFirstKey().toByteArray();
@@ -158,12 +158,9 @@ final class RunPart {
         return (long) keyCount * (isPaged() ? PAGED_PROBE_BYTES : UNPAGED_PROBE_BYTES);
     }
 
-    /** Counts a search for {@code keyCount} keys without the cached filter. Returns true, and starts again, once they reach {@code limitBytes}. */
-    synchronized boolean countUnfilteredReads(int keyCount, long limitBytes) {
-        unfilteredReadBytes += estimateProbeBytes(keyCount);
-        boolean hasReachedLimit = unfilteredReadBytes >= limitBytes;
-        unfilteredReadBytes = hasReachedLimit ? 0 : unfilteredReadBytes;
-        return hasReachedLimit;
+    /** Returns the searches without the cached filter. */
+    BreakEven getUnfilteredReads() {
+        return unfilteredReads;
     }
 
     PartFilter readFilter(TableStorage storage) {

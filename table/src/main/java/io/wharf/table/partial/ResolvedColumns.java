@@ -1,5 +1,7 @@
 package io.wharf.table.partial;
 
+import io.wharf.common.cost.BreakEven;
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.SqlType;
 import io.wharf.data.vector.ColumnVector;
@@ -14,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
@@ -38,7 +39,7 @@ final class ResolvedColumns {
         long sizeBytes;
 
         /** The rows that were read singly since {@link #values} was last extended. */
-        final AtomicLong gatheredRowCount = new AtomicLong();
+        final BreakEven singleReads = BreakEven.createCumulative();
 
         Prefix(SqlType type) {
             values = ColumnVector.of(type, List.of());
@@ -54,7 +55,7 @@ final class ResolvedColumns {
             target.appendRange(suffix, 0, suffix.size());
             values = target.build();
             builder = target;
-            gatheredRowCount.set(0);
+            singleReads.clearBalance();
         }
     }
 
@@ -79,11 +80,15 @@ final class ResolvedColumns {
         return prefix == null ? 0 : prefix.values.size();
     }
 
-    /** Records a read of {@code readRowCount} base rows. Returns whether such reads have cost half as much as resolving {@code rowCount} rows would. */
+    /** Records a read of {@code readRowCount} base rows. Returns whether such reads have paid for resolving {@code rowCount} rows would. */
     boolean recordRead(ColumnDefinition column, IntSupplier readRowCount, int rowCount) {
         Prefix prefix = getPrefix(column);
         int missingCount = rowCount - prefix.values.size();
-        return missingCount <= 0 || 2 * prefix.gatheredRowCount.addAndGet(readRowCount.getAsInt()) >= missingCount;
+        if (missingCount > 0) {
+            prefix.singleReads.addCost(
+                    ReadCosts.RANGE_READ_FACTOR * ReadCosts.DECODED_VALUE_NANOS * readRowCount.getAsInt());
+        }
+        return prefix.singleReads.hasPaid(ReadCosts.DECODED_VALUE_NANOS * missingCount);
     }
 
     /**

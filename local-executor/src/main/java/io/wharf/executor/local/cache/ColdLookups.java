@@ -5,6 +5,8 @@ import com.google.common.primitives.Ints;
 import io.wharf.common.AllocationBudget;
 import io.wharf.common.Cancellation;
 import io.wharf.common.MemoryLimiter;
+import io.wharf.common.cost.BreakEven;
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
@@ -22,23 +24,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Reads single rows of one table's cold files, and loads a file once such reads have cost enough. Thread-safe. */
 final class ColdLookups {
-    /** While the cache has free capacity, loads may take this many times as long as the lookups that they will speed up. */
-    private static final int FREE_CAPACITY_CREDIT_FACTOR = 8;
-
-    /** The CPU time of a read on this node and on storage, for each file and for each page. */
-    private static final long FILE_READ_NANOS = 100_000;
-
-    private static final long PAGE_READ_NANOS = 15_000;
-
-    /** The same for a row slot. */
-    private static final long SLOT_READ_NANOS = 30_000;
-
     /** A lookup of more pages decodes its files in parallel. */
     private static final int MAX_SERIAL_PAGE_COUNT = 2048;
 
@@ -57,7 +47,7 @@ final class ColdLookups {
     private final Set<FileStructures> loadingFiles = ConcurrentHashMap.newKeySet();
 
     /** How much time loads into free capacity may still take. */
-    private final AtomicLong creditNanos = new AtomicLong();
+    private final BreakEven credit = BreakEven.createCumulative();
 
     ColdLookups(ColumnCache cache, TableCache table) {
         this.table = table;
@@ -122,7 +112,7 @@ final class ColdLookups {
             found.set(
                     index,
                     found.get(index).replaceWithValues(columns, values.get(rank).columns()));
-            long cpuNanos = SLOT_READ_NANOS * values.get(rank).rowCount();
+            long cpuNanos = ReadCosts.SLOT_READ_NANOS * values.get(rank).rowCount();
             recordRead(files.get(rank), demand, Math.max(cpuNanos, meanNanos), cpuNanos);
         }
     }
@@ -229,8 +219,8 @@ final class ColdLookups {
     private Supplier<RowBatch> startColdRead(FileStructures file, ColumnDemand demand, int[] positions) {
         long startNanos = System.nanoTime();
         long cpuNanos = cache.getFiles().readsOnlySlots(file.getFile(), listColumns(demand.uses()), positions)
-                ? SLOT_READ_NANOS * positions.length
-                : FILE_READ_NANOS + PAGE_READ_NANOS * estimatePageCount(file, demand, positions.length);
+                ? ReadCosts.SLOT_READ_NANOS * positions.length
+                : ReadCosts.estimatePageLookupNanos(estimatePageCount(file, demand, positions.length));
         Supplier<RowBatch> read =
                 file.startRowRead(demand.uses(), positions, cache.getFiles().createSlotBatch());
         return () -> {
@@ -247,21 +237,20 @@ final class ColdLookups {
 
     /** The load may evict other columns only once the CPU time of the file's own reads has reached that of the load. */
     private void recordRead(FileStructures file, ColumnDemand demand, long readNanos, long cpuNanos) {
-        long fileReadNanos = file.addColdReadTime(cpuNanos);
-        long tableCreditNanos = creditNanos.addAndGet(FREE_CAPACITY_CREDIT_FACTOR * readNanos);
+        long fileReadNanos = file.getColdReads().addCost(cpuNanos);
+        credit.addFreeCapacityCredit(readNanos);
         long missingBytes = file.estimateMissingBytes(demand.uses());
-        long loadNanos = missingBytes * ColumnUse.LOAD_NANOS_PER_BYTE;
+        long loadNanos = ReadCosts.estimateLoadNanos(missingBytes);
+        boolean hasCredit = credit.hasPaid(loadNanos);
         BooleanSupplier isLoadAdmitted = () -> (fileReadNanos >= loadNanos
-                        || (tableCreditNanos >= loadNanos
-                                && cache.hasFreeCapacity(file, missingBytes)
-                                && table.fitsInCache(demand.uses())))
+                        || (hasCredit && cache.hasFreeCapacity(file, missingBytes) && table.fitsInCache(demand.uses())))
                 && cache.hasCapacityForLookups(file, missingBytes);
         if (missingBytes > 0
                 && !loadingFiles.contains(file)
                 && loadingFiles.size() < MAX_QUEUED_LOAD_COUNT
                 && isLoadAdmitted.getAsBoolean()
                 && loadingFiles.add(file)) {
-            creditNanos.updateAndGet(credit -> Math.max(0, credit - loadNanos));
+            credit.deductCost(loadNanos);
             startLoad(file, demand.uses(), isLoadAdmitted);
         } else if (missingBytes > 0 && fileReadNanos >= 2 * loadNanos && loadingFiles.contains(file)) {
             // A frequently read file gets priority over the queued ones, and its columns load in parallel.

@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.VectorKind;
 import io.wharf.executor.local.column.ColumnFunction;
@@ -16,9 +17,6 @@ public record ColumnUse(
         RANGE
     }
 
-    /** The CPU time of a load, for each byte of {@link #estimateSizeBytes}. */
-    static final int LOAD_NANOS_PER_BYTE = 5;
-
     /** An index that sorts strings or evaluates a function takes this many times as long as others. */
     private static final int COSTLY_INDEX_FACTOR = 16;
 
@@ -29,9 +27,10 @@ public record ColumnUse(
         this(column, kind, null);
     }
 
-    /** Returns the typical time of the structure's load, in units of {@link #LOAD_NANOS_PER_BYTE}. */
-    long estimateLoadCost(DataFile file) {
-        return estimateSizeBytes(file) * (kind == Kind.ORDER || function != null ? COSTLY_INDEX_FACTOR : 1);
+    /** Returns the typical time of the structure's load. */
+    long estimateLoadNanos(DataFile file) {
+        return ReadCosts.estimateLoadNanos(estimateSizeBytes(file))
+                * (kind == Kind.ORDER || function != null ? COSTLY_INDEX_FACTOR : 1);
     }
 
     /** Returns a typical size of the structure in {@code file}. */

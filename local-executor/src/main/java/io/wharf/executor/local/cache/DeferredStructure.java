@@ -1,24 +1,23 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.cost.BreakEven;
+import io.wharf.common.cost.ReadCosts;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An optional structure of a file. It is built in the background once the scattered reads that it replaces have cost more than that. Thread-safe. */
 final class DeferredStructure<T> {
-    /** Reading one scattered value costs about as much as copying this many. */
-    private static final int ROWS_PER_READ = 16;
-
     private final Executor builders;
-    private final AtomicLong remainingReadCount;
+    private final BreakEven reads = BreakEven.createCumulative();
+    private final long buildNanos;
     private volatile @Nullable T structure;
 
     /** {@code builders} drops the build if the cache has no free capacity. */
     DeferredStructure(int rowCount, Executor builders) {
         this.builders = builders;
-        this.remainingReadCount = new AtomicLong(rowCount / ROWS_PER_READ);
+        this.buildNanos = ReadCosts.estimateCopyNanos(rowCount);
     }
 
     @Nullable
@@ -27,8 +26,7 @@ final class DeferredStructure<T> {
     }
 
     void recordReads(int readCount, Supplier<@Nullable T> builder) {
-        long previousCount = remainingReadCount.get() > 0 ? remainingReadCount.getAndAdd(-readCount) : 0;
-        if (previousCount > 0 && previousCount <= readCount) {
+        if (reads.reachesCost(readCount * ReadCosts.SCATTERED_READ_NANOS, buildNanos)) {
             // After a failure, such as an eviction, queries continue without the structure.
             var _ = CompletableFuture.runAsync(() -> structure = builder.get(), builders);
         }

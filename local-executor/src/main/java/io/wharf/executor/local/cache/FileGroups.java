@@ -1,6 +1,8 @@
 package io.wharf.executor.local.cache;
 
 import com.google.common.collect.Lists;
+import io.wharf.common.cost.BreakEven;
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.executor.local.column.KeySet;
@@ -17,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +39,7 @@ public final class FileGroups {
 
     private static final int MAX_FILE_COUNT = 8;
 
-    /** One visit to a file costs as much as copying this many values. */
-    private static final int VALUES_PER_VISIT = 128;
-
-    private static final int MIN_VISITS_PER_TASK = 1024;
+    private static final long MIN_NANOS_PER_TASK = 1024 * ReadCosts.FILE_VISIT_NANOS;
     private static final int MAX_BUILDS_PER_TASK = 4;
 
     private static final long EXPIRY_SECONDS = 60;
@@ -58,9 +56,9 @@ public final class FileGroups {
     private final ColumnDefinition keyColumn;
     private final Function<DataFile, FileStructures> getStructures;
     private final Map<String, Member> membersByObjectKey = new ConcurrentHashMap<>();
-    private final AtomicLong visitCount = new AtomicLong();
+    private final BreakEven visits = BreakEven.createCumulative();
     private final AtomicBoolean building = new AtomicBoolean();
-    private volatile long requiredVisitCount = MIN_VISITS_PER_TASK;
+    private volatile long requiredNanos = MIN_NANOS_PER_TASK;
     private volatile @Nullable Partition lastPartition;
 
     FileGroups(ColumnCache cache, ColumnDefinition keyColumn, Function<DataFile, FileStructures> getStructures) {
@@ -106,7 +104,7 @@ public final class FileGroups {
 
     /** Records a scan that visits each of {@code readers} for {@code uses} of the rows with {@code key}. */
     public void recordVisits(List<SegmentReader> readers, List<ColumnUse> uses, long key) {
-        if (visitCount.addAndGet(readers.size()) >= requiredVisitCount
+        if (visits.addCost(readers.size() * ReadCosts.FILE_VISIT_NANOS) >= requiredNanos
                 && !building.get()
                 && !building.getAndSet(true)) {
             cache.getPools().getBackgroundLoaders().execute(() -> {
@@ -115,7 +113,7 @@ public final class FileGroups {
                 } catch (RuntimeException failure) {
                     // Such as an eviction. Scans continue with single files.
                     LOGGER.debug("Cannot group files by column {}: {}", keyColumn.name(), failure.toString());
-                    visitCount.set(0);
+                    visits.clearBalance();
                 } finally {
                     lastPartition = null;
                     building.set(false);
@@ -135,13 +133,12 @@ public final class FileGroups {
             }
         }
         long valueCount = (long) MAX_FILE_COUNT * findMaxRowCount(files) * columns.size();
-        long groupCost = valueCount / VALUES_PER_VISIT;
+        long groupNanos = ReadCosts.estimateCopyNanos(valueCount);
         if (files.size() >= MIN_FILE_COUNT) {
-            visitCount.accumulateAndGet(MAX_BUILDS_PER_TASK * groupCost, Math::min);
+            visits.limitBalance(MAX_BUILDS_PER_TASK * groupNanos);
         }
-        BooleanSupplier admitBuild = () -> cache.hasFreeDiskCapacity(2 * Long.BYTES * valueCount)
-                && visitCount.get() >= groupCost
-                && visitCount.addAndGet(-groupCost) >= 0;
+        BooleanSupplier admitBuild =
+                () -> cache.hasFreeDiskCapacity(2 * Long.BYTES * valueCount) && visits.trySpend(groupNanos);
         Set<FileGroup> incomplete = new LinkedHashSet<>();
         List<DataFile> ungrouped = new ArrayList<>();
         for (DataFile file : files) {
@@ -174,7 +171,7 @@ public final class FileGroups {
             }
         }
         // This scan may have had few files or a frequent key, so the unspent visits remain for a later one.
-        requiredVisitCount = visitCount.get() + Math.max(MIN_VISITS_PER_TASK, groupCost / MAX_FILE_COUNT);
+        requiredNanos = visits.getBalanceNanos() + Math.max(MIN_NANOS_PER_TASK, groupNanos / MAX_FILE_COUNT);
     }
 
     private static int findMaxRowCount(List<DataFile> files) {

@@ -1,7 +1,9 @@
 package io.wharf.executor.local.cache;
 
+import com.google.common.base.Ticker;
 import io.wharf.common.Cancellation;
 import io.wharf.common.MemoryLimiter;
+import io.wharf.common.cost.BreakEven;
 import io.wharf.common.memory.MemoryPool;
 import io.wharf.common.memory.MemoryUse;
 import io.wharf.data.ColumnDefinition;
@@ -25,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The structures of one data file. Times are in units of {@link ColumnCache#getClockSeconds}. */
 final class FileStructures extends SegmentStructures<FileColumn> {
-    private static final long LOOKUP_PERIOD_SECONDS = 60;
 
     /** A load holds the column's pages, its packed parts and their concatenation. */
     private static final int LOAD_MEMORY_FACTOR = 3;
@@ -42,8 +43,7 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     private final AtomicLong lookupCount = new AtomicLong();
 
     // Guarded by this.
-    private volatile long coldReadNanos;
-    private long periodStartSeconds;
+    private final BreakEven coldReads = BreakEven.createWindowed(Ticker.systemTicker());
     private boolean closed;
 
     // The bits of the demands that were recorded, and found loaded, in the second of the last use.
@@ -141,7 +141,9 @@ final class FileStructures extends SegmentStructures<FileColumn> {
     }
 
     private boolean isDeferred(ColumnUse use) {
-        return inheritedLoads != null && needsBaseRows(use) && !inheritedLoads.isLoadDue(use.column(), coldReadNanos);
+        return inheritedLoads != null
+                && needsBaseRows(use)
+                && !inheritedLoads.isLoadDue(use.column(), coldReads.getBalanceNanos());
     }
 
     /** Returns the values of {@code uses} at the ascending {@code positions}. It reads from Parquet only the columns that are not cached. */
@@ -188,11 +190,11 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         return estimateSizeBytes(uses, structure -> !structure.isRequested());
     }
 
-    /** Like {@link #estimateMissingBytes}, for {@link ColumnUse#estimateLoadCost}. */
-    long estimateMissingCost(List<ColumnUse> uses) {
+    /** Like {@link #estimateMissingBytes}, for {@link ColumnUse#estimateLoadNanos}. */
+    long estimateMissingNanos(List<ColumnUse> uses) {
         return uses.stream()
                 .filter(use -> !getLazyStructure(use).isRequested() && !isDeferred(use))
-                .mapToLong(use -> use.estimateLoadCost(file))
+                .mapToLong(use -> use.estimateLoadNanos(file))
                 .sum();
     }
 
@@ -255,14 +257,9 @@ final class FileStructures extends SegmentStructures<FileColumn> {
         }
     }
 
-    /** Adds the duration of a read of single rows from Parquet, and returns the total of the current period. */
-    synchronized long addColdReadTime(long readNanos) {
-        if (lastUseSeconds - periodStartSeconds > LOOKUP_PERIOD_SECONDS) {
-            periodStartSeconds = lastUseSeconds;
-            coldReadNanos = 0;
-        }
-        coldReadNanos = Math.addExact(coldReadNanos, readNanos);
-        return coldReadNanos;
+    /** Returns the recent reads of single rows from Parquet. */
+    BreakEven getColdReads() {
+        return coldReads;
     }
 
     void countLookup() {

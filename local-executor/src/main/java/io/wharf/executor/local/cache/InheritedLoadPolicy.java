@@ -1,5 +1,6 @@
 package io.wharf.executor.local.cache;
 
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.table.DataFile;
 import java.util.Map;
@@ -13,7 +14,6 @@ final class InheritedLoadPolicy {
     /** A load that decodes at most this many base rows for each row counts as an ordinary one. */
     private static final int MAX_ORDINARY_AMPLIFICATION = 4;
 
-    private static final int LOAD_NANOS_PER_BASE_ROW = 15;
     private static final long ESTIMATE_EXPIRY_SECONDS = 10;
 
     private record Estimate(long baseRowCount, long clockSeconds) {}
@@ -37,6 +37,6 @@ final class InheritedLoadPolicy {
             estimatesByColumnId.put(column.id(), estimate);
         }
         long excessRowCount = estimate.baseRowCount - (long) MAX_ORDINARY_AMPLIFICATION * file.getRowCount();
-        return excessRowCount * LOAD_NANOS_PER_BASE_ROW <= readNanos / estimatesByColumnId.size();
+        return excessRowCount * ReadCosts.DECODED_VALUE_NANOS <= readNanos / estimatesByColumnId.size();
     }
 }

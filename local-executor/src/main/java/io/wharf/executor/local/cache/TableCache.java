@@ -2,10 +2,12 @@ package io.wharf.executor.local.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.wharf.common.Cancellation;
 import io.wharf.common.FutureResults;
+import io.wharf.common.cost.BreakEven;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.data.TableDefinition;
 import io.wharf.data.vector.ColumnVector;
@@ -20,7 +22,6 @@ import io.wharf.table.TableSnapshot;
 import io.wharf.table.cache.NewestFiles;
 import io.wharf.table.cache.ReadStatistics;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -67,9 +68,9 @@ public final class TableCache {
             .executor(Runnable::run)
             .build();
 
-    private final Cache<List<ColumnUse>, AtomicLong> coldScanCosts = Caffeine.newBuilder()
+    private final Cache<List<ColumnUse>, BreakEven> coldScans = Caffeine.newBuilder()
             .maximumSize(MAX_TRACKED_REQUEST_COUNT)
-            .expireAfterWrite(Duration.ofMinutes(1))
+            .expireAfterAccess(BreakEven.WINDOW)
             .executor(Runnable::run)
             .build();
 
@@ -175,14 +176,16 @@ public final class TableCache {
     }
 
     /**
-     * Records a scan that read pages of {@code coldFiles}, in the time that a load of {@code cost} bytes takes. Their {@code uses} load in the background once
+     * Records a scan that read pages of {@code coldFiles}, in {@code scanNanos}. Their {@code uses} load in the background once
      * a minute's scans have cost as much, if they fit.
      */
-    public void recordColdScan(List<ColdFile> coldFiles, List<ColumnUse> uses, long cost, boolean hasStoredIndex) {
-        long spentCost = coldScanCosts.get(uses, _ -> new AtomicLong()).addAndGet(cost);
+    public void recordColdScan(List<ColdFile> coldFiles, List<ColumnUse> uses, long scanNanos, boolean hasStoredIndex) {
+        BreakEven scans = coldScans.get(uses, _ -> BreakEven.createWindowed(Ticker.systemTicker()));
+        long spentNanos = scans.addCost(scanNanos);
         // The decision takes time in the number of files, so among many it is made only when the cost has doubled.
-        if ((coldFiles.size() > MAX_ALWAYS_EXAMINED_FILE_COUNT && Long.highestOneBit(spentCost) <= spentCost - cost)
-                || spentCost < sumValues(coldFiles, file -> file.estimateMissingCost(uses))) {
+        if ((coldFiles.size() > MAX_ALWAYS_EXAMINED_FILE_COUNT
+                        && Long.highestOneBit(spentNanos) <= spentNanos - scanNanos)
+                || !scans.hasPaid(sumValues(coldFiles, file -> file.estimateMissingNanos(uses)))) {
             return;
         }
         List<FileStructures> structures = Lists.transform(coldFiles, ColdFile::getStructures);
@@ -190,7 +193,7 @@ public final class TableCache {
         if (hasStoredIndex
                 ? structures.stream().allMatch(file -> cache.hasCapacityForLookups(file, missingBytes))
                 : cache.hasCapacityForFiles(structures, missingBytes)) {
-            coldScanCosts.invalidate(uses);
+            scans.clearBalance();
             startBackgroundLoad(structures, usage.createDemand(uses, !hasStoredIndex));
         }
     }
@@ -392,8 +395,8 @@ public final class TableCache {
         if (!cache.hasCapacityForScans(missingBytes)) {
             throw new FallbackException("the columns do not fit in the cache");
         }
-        long loadCost = coldFiles.stream()
-                .mapToLong(file -> file.estimateMissingCost(uses))
+        long loadNanos = coldFiles.stream()
+                .mapToLong(file -> file.estimateMissingNanos(uses))
                 .sum();
         long structureBytes = 0;
         long downloadBytes = 0;
@@ -409,7 +412,7 @@ public final class TableCache {
         ScanLoadPolicy.Decision decision = loadPolicies
                 .get(uses, _ -> new ScanLoadPolicy(Runtime.getRuntime().availableProcessors()))
                 .decideLoad(
-                        new ScanLoadPolicy.Scan(structureBytes, loadCost, downloadBytes, indexed), System.nanoTime());
+                        new ScanLoadPolicy.Scan(structureBytes, loadNanos, downloadBytes, indexed), System.nanoTime());
         if (decision == ScanLoadPolicy.Decision.START_LOAD) {
             startBackgroundLoad(coldFiles, usage.createDemand(uses, true));
         }

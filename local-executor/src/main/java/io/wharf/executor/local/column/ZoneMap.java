@@ -1,8 +1,9 @@
 package io.wharf.executor.local.column;
 
+import io.wharf.common.cost.BreakEven;
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.data.vector.LongVector;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +17,16 @@ public final class ZoneMap {
     /** Its bounds, and its flags in {@link Outliers}. */
     private static final int BYTES_PER_ZONE = 48;
 
-    /** Testing one scattered position costs as much as searching this many for outliers. */
-    private static final int ROWS_PER_TEST = 16;
-
     private final int rowCount;
     private final Bounds[][] levels;
     private final boolean ordered;
     private final int overlappingLeafCount;
-    private final AtomicInteger remainingTestCount;
+    private final BreakEven scatteredTests = BreakEven.createCumulative();
     private volatile @Nullable Outliers outliers;
 
     private ZoneMap(int rowCount, Bounds[][] levels) {
         this.rowCount = rowCount;
         this.levels = levels;
-        this.remainingTestCount = new AtomicInteger(rowCount / ROWS_PER_TEST);
         Bounds[] leaves = levels[0];
         int ascendingCount = 0;
         int descendingCount = 0;
@@ -88,11 +85,10 @@ public final class ZoneMap {
      * null if there are many, and until such tests have cost as much as the search.
      */
     public @Nullable Outliers findOutliers(StoredColumn column, int testCount) {
-        if (remainingTestCount.get() > 0 && column.size() == rowCount) {
-            int previousCount = remainingTestCount.getAndAdd(-testCount);
-            if (previousCount > 0 && previousCount <= testCount) {
-                outliers = Outliers.findOutliers(column);
-            }
+        if (column.size() == rowCount
+                && scatteredTests.reachesCost(
+                        testCount * ReadCosts.SCATTERED_READ_NANOS, ReadCosts.estimateCopyNanos(rowCount))) {
+            outliers = Outliers.findOutliers(column);
         }
         return outliers;
     }

@@ -2,6 +2,7 @@ package io.wharf.executor.local.scan;
 
 import com.google.common.collect.Lists;
 import io.wharf.common.Cancellation;
+import io.wharf.common.cost.ReadCosts;
 import io.wharf.data.ColumnDefinition;
 import io.wharf.executor.local.cache.ColdFile;
 import io.wharf.executor.local.cache.ColumnUse;
@@ -32,16 +33,15 @@ record ColdScan(
     /** Bounds the footers that are fetched for the bounds of pages. */
     private static final int MAX_FILTERED_FILE_COUNT = 64;
 
-    // These take about as much CPU time as the load of that many bytes.
-    private static final long INDEX_SEARCH_COST = 1 << 20;
-    private static final long PAGE_READ_COST = 16 << 10;
+    /** Ranks the read of a footer among the loads. */
+    private static final long FOOTER_BYTES = 16 << 10;
 
     /** Returns null unless {@code indexes} leave few rows. */
     @Nullable
     BoundScan trySearchIndexes(StoredIndexSelector indexes, @Nullable FirstRowConsumer firstRows) {
         BoundScan scan = indexes.trySelectRows(countColdRows(), firstRows);
         if (scan != null) {
-            recordCost(INDEX_SEARCH_COST, indexes.getReadRowCount());
+            recordCost(ReadCosts.INDEX_SEARCH_NANOS, indexes.getReadRowCount());
         }
         return scan;
     }
@@ -78,7 +78,7 @@ record ColdScan(
         }
         TableCache cache = selector.cache();
         List<PageFilter> filters = cache.runPageReads(
-                coldFiles, coldFiles.size() * PAGE_READ_COST, file -> new PageFilter(file, bounds), getCancellation());
+                coldFiles, coldFiles.size() * FOOTER_BYTES, file -> new PageFilter(file, bounds), getCancellation());
         long filteredBytes =
                 filters.stream().mapToLong(PageFilter::estimateReadBytes).sum();
         if (filteredBytes > MAX_FILTERED_BYTES) {
@@ -100,7 +100,7 @@ record ColdScan(
                 .map(selector::createScan)
                 .toList();
         recordCost(
-                filteredBytes + coldFiles.size() * PAGE_READ_COST,
+                ReadCosts.estimateLoadNanos(filteredBytes) + coldFiles.size() * ReadCosts.SCANNED_PAGE_NANOS,
                 selector.getMaxGatheredRowCount() - remainingCount.get());
         Set<SegmentReader> coldReaders =
                 coldFiles.stream().map(ColdFile::reader).collect(Collectors.toSet());
@@ -131,10 +131,14 @@ record ColdScan(
                         .toList();
     }
 
-    private void recordCost(long searchCost, long foundRowCount) {
+    private void recordCost(long searchNanos, long foundRowCount) {
         long pageCount = Math.min(foundRowCount, Math.ceilDiv(countColdRows(), ParquetWriter.SHORT_PAGE_ROW_COUNT));
         selector.cache()
-                .recordColdScan(coldFiles, uses, searchCost + pageCount * uses.size() * PAGE_READ_COST, hasStoredIndex);
+                .recordColdScan(
+                        coldFiles,
+                        uses,
+                        searchNanos + pageCount * uses.size() * ReadCosts.SCANNED_PAGE_NANOS,
+                        hasStoredIndex);
     }
 
     private long countColdRows() {

@@ -5,6 +5,7 @@ import static io.wharf.executor.local.cache.ScanLoadPolicy.Decision.SKIP_LOAD;
 import static io.wharf.executor.local.cache.ScanLoadPolicy.Decision.START_LOAD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.wharf.common.cost.ReadCosts;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,14 +13,15 @@ import org.junit.jupiter.api.Test;
 
 class ScanLoadPolicyTest {
     private static final long GIGABYTE = 1L << 30;
-    private static final ScanLoadPolicy.Scan INDEXED_SCAN = new ScanLoadPolicy.Scan(GIGABYTE, GIGABYTE, 0, true);
+    private static final long LOAD_NANOS = ReadCosts.estimateLoadNanos(GIGABYTE);
+    private static final ScanLoadPolicy.Scan INDEXED_SCAN = new ScanLoadPolicy.Scan(GIGABYTE, LOAD_NANOS, 0, true);
 
     @Test
     void sequentialScansLoadInTheBackgroundOnceTheyHaveCostAsMuch() {
         assertThat(decideLoads(INDEXED_SCAN, Duration.ofSeconds(5), 4))
                 .containsExactly(SKIP_LOAD, SKIP_LOAD, START_LOAD, SKIP_LOAD);
         assertThat(decideLoads(
-                        new ScanLoadPolicy.Scan(GIGABYTE, GIGABYTE, 4 * GIGABYTE, false), Duration.ofSeconds(5), 9))
+                        new ScanLoadPolicy.Scan(GIGABYTE, LOAD_NANOS, 4 * GIGABYTE, false), Duration.ofSeconds(5), 9))
                 .containsOnlyOnce(START_LOAD)
                 .endsWith(START_LOAD)
                 .doesNotContain(AWAIT_LOAD);
@@ -33,9 +35,9 @@ class ScanLoadPolicyTest {
 
     @Test
     void firstScanWaitsIfTheLoadIsCheaper() {
-        assertThat(decideLoads(new ScanLoadPolicy.Scan(GIGABYTE, GIGABYTE / 20, 0, false), Duration.ZERO, 1))
+        assertThat(decideLoads(new ScanLoadPolicy.Scan(GIGABYTE, LOAD_NANOS / 20, 0, false), Duration.ZERO, 1))
                 .containsExactly(AWAIT_LOAD);
-        assertThat(decideLoads(new ScanLoadPolicy.Scan(GIGABYTE, GIGABYTE, 4 * GIGABYTE, true), Duration.ZERO, 1))
+        assertThat(decideLoads(new ScanLoadPolicy.Scan(GIGABYTE, LOAD_NANOS, 4 * GIGABYTE, true), Duration.ZERO, 1))
                 .containsExactly(AWAIT_LOAD);
     }
 
