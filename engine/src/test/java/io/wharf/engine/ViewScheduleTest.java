@@ -158,6 +158,19 @@ class ViewScheduleTest extends EngineTestBase {
     }
 
     @Test
+    void hasItsOwnerAsTheSessionUser() {
+        String owner = databaseName + "_author";
+        local.execute("CREATE ROLE %s LOGIN".formatted(owner));
+        local.execute("""
+                CREATE TABLE notes AS SELECT unnest(ARRAY['%s', '%s']) AS author; ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON notes USING (author = session_user);
+                GRANT SELECT ON notes TO %1$s; GRANT CREATE ON SCHEMA public TO %1$s""".formatted(owner, TestCluster.ADMIN_NAME));
+        openSession(0, owner).execute("CREATE MATERIALIZED VIEW own_notes %s AS TABLE notes".formatted(SCHEDULE));
+        awaitRows("SELECT refresh_count > 1 FROM wharf_materialized_views", "true");
+        assertThat(local.query("TABLE own_notes")).containsExactly(owner);
+    }
+
+    @Test
     void needsTheOwnersUsageOfTheGroup() {
         String role = databaseName + "_analyst";
         local.execute("CREATE ROLE %s LOGIN".formatted(role));

@@ -122,7 +122,11 @@ final class StatementContext implements SessionContext {
         this.session = caller.session;
         this.access = owner;
         this.parameters = caller.parameters;
-        this.settingValues = caller.settingValues.withRole(principal.getRoleName(), principal.isSuperuser());
+        SettingValues ownerValues = caller.settingValues.withRole(principal.getRoleName(), principal.isSuperuser());
+        // The session of a cycle is a superuser's, whose name must select no rows in a policy.
+        this.settingValues = session.client.findRefreshCycle() == null
+                ? ownerValues
+                : ownerValues.withValue(Settings.SESSION_AUTHORIZATION, principal.getRoleName());
         this.boundSearchPath = new SearchPathFilter(owner, false)
                 .bindWithPath(settingValues.getSearchPath(), catalog, Function.identity());
         this.transaction = caller.transaction;
