@@ -171,6 +171,24 @@ class ViewScheduleTest extends EngineTestBase {
     }
 
     @Test
+    void hasTheDefaultsAndLimitsOfItsOwner() {
+        String owner = databaseName + "_tenant";
+        local.execute("CREATE ROLE %s LOGIN".formatted(owner));
+        local.execute("ALTER ROLE %s SET app.tenant = 'own'".formatted(owner));
+        local.execute("ALTER ROLE %s SET max_statement_time = '2s'".formatted(owner));
+        String create =
+                "CREATE MATERIALIZED VIEW %s %s AS SELECT %s WITH NO DATA; ALTER MATERIALIZED VIEW %1$s OWNER TO %s";
+        local.execute(create.formatted("tenant", SCHEDULE, "current_setting('app.tenant')", owner));
+        local.execute(create.formatted("sleeper", SCHEDULE, "pg_sleep(600) IS NULL", owner));
+        awaitRows(
+                "SELECT view_name, left(last_error, 5) FROM wharf_materialized_views WHERE view_name = 'sleeper'",
+                "sleeper|57014");
+        awaitRows("SELECT ispopulated FROM pg_matviews WHERE matviewname = 'tenant'", "true");
+        assertThat(local.query("TABLE tenant")).containsExactly("own");
+        local.execute("DROP MATERIALIZED VIEW tenant, sleeper");
+    }
+
+    @Test
     void needsTheOwnersUsageOfTheGroup() {
         String role = databaseName + "_analyst";
         local.execute("CREATE ROLE %s LOGIN".formatted(role));

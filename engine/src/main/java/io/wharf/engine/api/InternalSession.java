@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -49,20 +50,35 @@ public class InternalSession implements SessionClient, AutoCloseable {
     private @Nullable String assumedRoleName;
 
     /** Logs in as {@code preferredName} if that is a superuser, and otherwise as any. Nothing that the session creates belongs to that one. */
-    @SuppressWarnings("this-escape") // Opening a session only reports its settings.
     public InternalSession(
             SqlService service,
             Supplier<AccessPolicy> currentPolicy,
             String preferredName,
             String databaseName,
             Map<String, String> extraSettings) {
-        String userName = currentPolicy.get().roles().values().stream()
-                .filter(role -> role.superuser() && role.canLogin())
-                .map(Role::name)
-                .min(Comparator.comparing((String name) -> !name.equals(preferredName))
-                        .thenComparing(Comparator.naturalOrder()))
+        this(
+                service,
+                currentPolicy,
+                role -> role.superuser() && role.name().equals(preferredName),
+                databaseName,
+                extraSettings);
+    }
+
+    /** Logs in as the role that {@code isPreferred} selects if that can log in, and otherwise as the superuser whose name sorts first. */
+    @SuppressWarnings("this-escape") // Opening a session only reports its settings.
+    protected InternalSession(
+            SqlService service,
+            Supplier<AccessPolicy> currentPolicy,
+            Predicate<Role> isPreferred,
+            String databaseName,
+            Map<String, String> extraSettings) {
+        Role user = currentPolicy.get().roles().values().stream()
+                .filter(role -> role.canLogin() && (role.superuser() || isPreferred.test(role)))
+                .min(Comparator.comparing((Role role) -> !isPreferred.test(role))
+                        .thenComparing(Role::name))
                 .orElseThrow();
-        this.actsForUser = userName.equals(preferredName);
+        String userName = user.name();
+        this.actsForUser = isPreferred.test(user);
         this.currentPolicy = currentPolicy;
         Map<String, String> settings = new HashMap<>(SETTINGS);
         settings.putAll(extraSettings);

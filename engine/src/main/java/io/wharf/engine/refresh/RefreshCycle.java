@@ -4,6 +4,8 @@ import io.wharf.catalog.Catalog;
 import io.wharf.commit.Database;
 import io.wharf.commit.PinnedSnapshot;
 import io.wharf.common.Cancellation;
+import io.wharf.data.AccessKey;
+import io.wharf.data.AccessList;
 import io.wharf.data.TableDefinition;
 import io.wharf.engine.api.InternalSession;
 import io.wharf.engine.api.SqlService;
@@ -14,6 +16,7 @@ import io.wharf.table.write.TableErrors;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Refreshes dependent views, each in its own transaction, so that all reflect the version that was the head when the cycle began. */
 public final class RefreshCycle implements AutoCloseable {
@@ -51,7 +54,8 @@ public final class RefreshCycle implements AutoCloseable {
         if (!timeZone.isEmpty()) {
             settings.put("timezone", timeZone);
         }
-        try (InternalSession session = new CycleSession(settings);
+        AccessList access = getState().getCatalog().getAccessLists().get(new AccessKey.Relation(view.id()));
+        try (InternalSession session = new CycleSession(access == null ? null : access.owner(), settings);
                 Cancellation.Registration _ = cancellation.addListener(session::closeConnection)) {
             // In a block, the name means one view until the commit.
             session.beginChanges("pg_catalog.generate_series(1, 1)");
@@ -69,9 +73,15 @@ public final class RefreshCycle implements AutoCloseable {
         pin.close();
     }
 
+    /** It logs in as the owner if it can, and so has that role's limits and defaults. */
     private final class CycleSession extends InternalSession {
-        CycleSession(Map<String, String> settings) {
-            super(engine, catalog::readAccessPolicy, "", database.getName(), settings);
+        CycleSession(@Nullable String ownerId, Map<String, String> settings) {
+            super(engine, catalog::readAccessPolicy, role -> role.id().equals(ownerId), database.getName(), settings);
+        }
+
+        @Override
+        public boolean actsForUser() {
+            return false;
         }
 
         @Override

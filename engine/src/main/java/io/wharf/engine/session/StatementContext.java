@@ -123,7 +123,7 @@ final class StatementContext implements SessionContext {
         this.access = owner;
         this.parameters = caller.parameters;
         SettingValues ownerValues = caller.settingValues.withRole(principal.getRoleName(), principal.isSuperuser());
-        // The session of a cycle is a superuser's, whose name must select no rows in a policy.
+        // The session of a cycle can be a superuser's, whose name must select no rows in a policy.
         this.settingValues = session.client.findRefreshCycle() == null
                 ? ownerValues
                 : ownerValues.withValue(Settings.SESSION_AUTHORIZATION, principal.getRoleName());
