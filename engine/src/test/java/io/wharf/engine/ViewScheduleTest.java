@@ -116,6 +116,7 @@ class ViewScheduleTest extends EngineTestBase {
                 } else {
                     writer.execute(transfer);
                     writer.execute("REFRESH MATERIALIZED VIEW debit");
+                    writer.execute(transfer);
                 }
             });
             assertThat(local.query("TABLE gap")).containsExactly("0");

@@ -43,6 +43,8 @@ record ViewStatements(SessionState session, StatementRun run) {
                 cycle.ifPresent(joined -> transaction
                         .getChangeRanges()
                         .retainState(joined.getStart().state(), joined::close));
+                // The snapshot of a failed attempt lacks the refreshes of this cycle.
+                transaction.renewStatementSnapshot();
                 return write.get();
             } catch (WharfException error) {
                 if (!WriteStatement.isConflict(error)

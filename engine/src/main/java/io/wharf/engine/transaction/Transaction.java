@@ -223,6 +223,11 @@ public final class Transaction implements SnapshotHolder {
         renewsSnapshot = workspace == null && !reads.hasTables() && guardedRelations.isEmpty() && !snapshotExported;
     }
 
+    /** Lets another attempt of the running statement take a new snapshot. {@link #canAdvanceSnapshot} held before its first attempt. */
+    public void renewStatementSnapshot() {
+        renewsSnapshot = true;
+    }
+
     /** Makes each later statement see the commits of the earlier holders of a new advisory lock, or fail with 40001. */
     public void requireEarlierHolders() {
         hasNewLock = true;

@@ -89,7 +89,7 @@ final class ViewSources {
 
     /**
      * Records the versions of the sources of {@code view}. In a cycle, throws if two of them reflect different versions of one table, or if
-     * one of the same group is newer than the cycle.
+     * one of the same group reflects another version than the cycle.
      */
     void describeVersions(TableDefinition view, RefreshRecord.Builder record) {
         RefreshSession.Cycle cycle = session.findCycle();
@@ -99,7 +99,7 @@ final class ViewSources {
                     ? MIXED_CHANGE_COUNT
                     : getEnd(table).getTableState(table.id()).getChangeCount();
             record.putSourceChangeCounts(table.id(), changeCount);
-            if (cycle != null && isNewerThanCycle(table, view, cycle)) {
+            if (cycle != null && differsFromCycle(table, view, cycle)) {
                 throw TableErrors.createSerializationFailure("a concurrent refresh of \"%s\"".formatted(table.name()));
             }
             RefreshRecord upstream =
@@ -115,15 +115,15 @@ final class ViewSources {
         record.putAllBaseChangeCounts(baseCounts);
     }
 
-    /** Returns whether {@code source} has the group of {@code view}, and another refresh has given it changes from after the start of {@code cycle}. */
-    private boolean isNewerThanCycle(TableDefinition source, TableDefinition view, RefreshSession.Cycle cycle) {
+    /** Returns whether {@code source} has the group of {@code view}, and reflects other rows than those at the start of {@code cycle}. */
+    private boolean differsFromCycle(TableDefinition source, TableDefinition view, RefreshSession.Cycle cycle) {
         RefreshSchedule sourceSchedule = source.findSchedule();
         RefreshSchedule schedule = view.findSchedule();
         ChangePosition position = RefreshRecords.getPosition(workspace.getBase(), source.id());
         return sourceSchedule != null
                 && schedule != null
                 && sourceSchedule.groupName().equals(schedule.groupName())
-                && position.getVersion() > cycle.state().getVersion()
+                && position.getVersion() != cycle.state().getVersion()
                 && RefreshRecords.differsInChangeCounts(
                         cycle.state(), position.getRefresh().getBaseChangeCountsMap());
     }
