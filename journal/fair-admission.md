@@ -31,8 +31,36 @@ One node and its storage on 4 cores. Aggregates of 24 million rows whose constan
 ## What remains
 
 - A query without a timeout has no deadline, and the older limits apply.
-- The tasks of a distributed query carry their role, but not the deadline, and are admitted one by one.
+- The queue for bulk permits, which admits a distributed write, knows neither roles nor deadlines.
+- Nothing bounds the sum of a group's distributed queries but each coordinator's permits. Groups of more than two nodes were not measured.
 - The runaways keep two thirds of the worker's threads. Bulk writes and the local executor do not know roles.
+
+## Distributed statements
+
+Each task was admitted by itself, without a deadline, and a node ran the stages of 8 queries at once. Under overload, those all timed out together.
+
+`GroupAdmission` now queues a query by role and deadline before its first task, and a write counts as admitted with its bulk permit. Tasks carry the statement's age and remaining time.
+
+| Order of an admitted statement's tasks | Verdict |
+|---|---|
+| Before all other requests, like the further batches of a result | On paper only. That order ignores roles, and a stream of tasks would starve single-node queries |
+| In order of arrival | On paper only. Each stage would wait behind the whole backlog again |
+| **In the role's turn, by the time of the statement's admission** | Chosen |
+
+A node has as many permits as task slots, 2 to 8, so on a small node a role's third long query now waits, as it does without peers. The permit is released before the last stage, which may run another query.
+
+A group of two nodes shared 4 cores with its storage, on a busy machine. Aggregates of 12 million rows with one exchange arrived for 20 s at 10 times the capacity, with a timeout of about 4 s.
+The capacity is the mean of 4 closed-loop clients for 8 s before and after. Both builds ran the heavy worker at normal priority, because other processes used those cores. Two alternating runs each:
+
+| | Before | After |
+|---|---|---|
+| Capacity, queries/s | 2.5, 2.3 | 2.5, 1.8 |
+| Completed queries | 9, 5 | 47, 51 |
+| As a share of the capacity until the last answer | 15%, 9% | 87%, 125% |
+| Timeouts | 97, 166 | 3, 0 |
+| Median time of a refusal | 0.9 s | 0.9 s |
+
+The 125% shows the noise of the capacity; against 2.5 a second it is 89%. Most refusals come after a wait, not on arrival. Writes were not measured.
 
 ## Limits of a role
 
