@@ -45,6 +45,9 @@ final class SpillQuotas {
                     SqlState.CONFIGURATION_LIMIT_EXCEEDED,
                     "temporary file size exceeds \"temp_file_limit\" (%dkB)"
                             .formatted(oldest.getQuota().maxSpillBytes() >> 10)));
+            // The files grow until the query stops, and the next query may start before the next call.
+            previousBytes = NOT_MEASURED;
+            return;
         }
         previousBytes = spillBytes;
     }

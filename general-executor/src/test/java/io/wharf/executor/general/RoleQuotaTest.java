@@ -86,6 +86,19 @@ class RoleQuotaTest {
     }
 
     @Test
+    void chargesNoQueryForLastFilesOfCancelledOne() {
+        AtomicLong spillBytes = new AtomicLong();
+        SpillQuotas quotas = new SpillQuotas(() -> spillBytes.addAndGet(100));
+        Cancellation cancelled = createStatement("maria", 1, 0);
+        Cancellation next = createStatement("maria", 1, 0);
+        quotas.enforceLimits(List.of(cancelled));
+        quotas.enforceLimits(List.of(cancelled));
+        quotas.enforceLimits(List.of(next));
+        assertThat(cancelled.isCancelled()).isTrue();
+        assertThat(next.isCancelled()).isFalse();
+    }
+
+    @Test
     void chargesNoRoleForFilesOfOthers() {
         AtomicLong spillBytes = new AtomicLong();
         SpillQuotas quotas = new SpillQuotas(() -> spillBytes.addAndGet(100));
