@@ -69,3 +69,8 @@ From the start of the `MERGE`, which took 7.9 s, ingest had a p99 of 128 ms and 
 | `kill -9` of the owner | 1,081; 91 | 45 | 16 requests lost their connection |
 | 64 busy loops on the owner's machine, for 20 s | 434; 99 | 26 | It gave up its lease after 3 s |
 | A storage node destroyed | 101; 120 | 29 | |
+
+## A billion rows, with a `MERGE` of half of them
+
+The questions: does a `MERGE` of 500 million rows now commit beside ingest, in what time, and what does it do to the dashboards? What did the changes to upserts and to the closed loop gain?
+A billion rows answer them, with half of the storage nodes.
