@@ -4,7 +4,7 @@
 
 **Symptom:** A row with a TOAST value entered a row filter, and was then updated 50 times a second while the publisher had other writes. No subscribed table changed until the load ended, and `last_error` was NULL. A queue whose rows enter the filter and get one more update has the same effect.
 
-**Cause:** Since [the fix of later large values](later-large-value.md), `ChangeApplier` reads the value again at each update of such a row. Each read moves the minimum commit position of `FetchedValues` to the publisher's current one, and only a commit forgets the row.
+**Cause:** Since [the fix of later large values](later-large-value.md), `SubscriptionApplier` reads the value again at each update of such a row. Each read moves the minimum commit position of `FetchedValues` to the publisher's current one, and only a commit forgets the row.
 
 **Fix:** An update that keeps the key of a completed row causes no new read. Each row has its own minimum commit position, which ends when the row is deleted, is sent whole, or gets the update of the transaction whose value was read.
 

@@ -29,7 +29,7 @@ final class SubscriptionRun implements AutoCloseable {
     private final PublisherCatalog publisherCatalog;
     private final TableMapping mapping;
     private final FetchedValues fetchedValues;
-    private final ChangeApplier applier;
+    private final SubscriptionApplier applier;
     private final long isolationPosition;
     private final Runnable progressListener;
     private final ExecutorService executor = Executors.newSingleThreadExecutor(
@@ -70,7 +70,7 @@ final class SubscriptionRun implements AutoCloseable {
         this.publisherCatalog = new PublisherCatalog(entry.definition());
         this.mapping = new TableMapping(entry.definition().tables(), session, publisherCatalog);
         this.fetchedValues = new FetchedValues(new SnapshotReader(entry, publisherCatalog));
-        this.applier = new ChangeApplier(session, mapping, publisherCatalog, fetchedValues);
+        this.applier = new SubscriptionApplier(session, mapping, publisherCatalog, fetchedValues);
         this.isolationPosition = isolationPosition;
         this.progressListener = progressListener;
     }

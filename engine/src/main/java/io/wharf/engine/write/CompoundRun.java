@@ -182,18 +182,18 @@ final class CompoundRun {
         Write write = isRepeated ? planned.withKeyChecks() : planned;
         DatabaseSnapshot before = workspace.getSnapshot();
         ChangedKeys changedKeys = ChangedKeys.createIfNeeded(write, before);
-        try (ChangeApplier applier = new ChangeApplier(write, workspace, reservation, scope)) {
-            applier.recordKeys(changedKeys);
+        try (ChangeStager stager = new ChangeStager(write, workspace, reservation, scope)) {
+            stager.recordKeys(changedKeys);
             // The writer skips repeated keys later, so those changes may not take effect.
             if (write.repeatPolicy() != Write.RepeatPolicy.SKIP_REPEATED_KEY) {
-                applier.recordAssignments(assignedKeys);
+                stager.recordAssignments(assignedKeys);
             }
             for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
-                applier.applyBatch(batch);
+                stager.applyBatch(batch);
             }
-            workspace = applier.finishChanges();
+            workspace = stager.finishChanges();
             appliedWrites.add(new ReferentialActions.AppliedWrite(write, changedKeys, before, workspace.getSnapshot()));
-            return WriteOutcome.createForRows(write, write, applier.getRowCount(), applier.getReturnedRows());
+            return WriteOutcome.createForRows(write, write, stager.getRowCount(), stager.getReturnedRows());
         }
     }
 

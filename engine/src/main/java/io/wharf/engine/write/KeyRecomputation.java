@@ -50,7 +50,7 @@ final class KeyRecomputation {
     private final Write write;
     private final SnapshotChange change;
     private final StaleChangeFinder finder;
-    private final Function<Workspace, ChangeApplier> applierFactory;
+    private final Function<Workspace, ChangeStager> stagerFactory;
     private final StatementChanges firstChanges;
     /** The primary keys that had a change before or after a recomputation. Other keys have those of the first run. */
     private final GroupTable recomputedKeys;
@@ -64,11 +64,11 @@ final class KeyRecomputation {
             Write write,
             StatementChanges changes,
             SnapshotChange change,
-            Function<Workspace, ChangeApplier> applierFactory) {
+            Function<Workspace, ChangeStager> stagerFactory) {
         this.write = write;
         this.changes = changes;
         this.change = change;
-        this.applierFactory = applierFactory;
+        this.stagerFactory = stagerFactory;
         firstChanges = changes;
         recomputedKeys = new GroupTable(write.table().getPrimaryKeyTypes());
         finder = new StaleChangeFinder(write, change, keys -> findWrittenKeys(keys, _ -> true));
@@ -81,10 +81,10 @@ final class KeyRecomputation {
         StatementChanges retained = changes.undoDeletes(stale.removedAddresses());
         Workspace kept = deleteRows(
                 retained.moveWithoutUniqueChecks(before, stale.listDiscardedKeys()), stale.insertedAddresses());
-        try (ChangeApplier applier = applierFactory.apply(kept)) {
-            applier.extendInlineLimit();
-            RowBatch keys = applyChanges(stale, kept, applier);
-            Workspace after = applier.finishChanges();
+        try (ChangeStager stager = stagerFactory.apply(kept)) {
+            stager.extendInlineLimit();
+            RowBatch keys = applyChanges(stale, kept, stager);
+            Workspace after = stager.finishChanges();
             changes.checkUniqueIndexes(after, stale.listDiscardedKeys());
             long discardedCount = (long) stale.insertedAddresses().size()
                     + stale.removedAddresses().size();
@@ -99,20 +99,20 @@ final class KeyRecomputation {
             changes = new StatementChanges(before, after, changes.tableId());
             return new Result(
                     after,
-                    applier.getRowCount() - discardedCount,
+                    stager.getRowCount() - discardedCount,
                     keys,
-                    applier.getReturnedRows(),
-                    applier.getRowCount(),
+                    stager.getReturnedRows(),
+                    stager.getRowCount(),
                     insertsRows);
         }
     }
 
     /** Returns the stale primary keys, followed by those of the new changes. */
-    private RowBatch applyChanges(StaleChanges stale, Workspace kept, ChangeApplier applier) {
+    private RowBatch applyChanges(StaleChanges stale, Workspace kept, ChangeStager stager) {
         KeyAnalysis analysis = finder.getAnalysis();
         if (analysis == null) {
             if (!stale.appendedAddresses().isEmpty()) {
-                applier.applyBatch(change.computeForTargetRows(
+                stager.applyBatch(change.computeForTargetRows(
                         PlanInliner.inlineSubplans(write.changes()),
                         stale.appendedAddresses().toLongArray()));
             }
@@ -123,7 +123,7 @@ final class KeyRecomputation {
             for (int start = 0; start < sourceKeys.rowCount(); start += MAX_KEYS_PER_QUERY) {
                 int[] indexes = Indexes.createRange(start, Math.min(sourceKeys.rowCount(), start + MAX_KEYS_PER_QUERY));
                 applyBatch(
-                        applier,
+                        stager,
                         new RestrictedPlan(change, kept.getSnapshot(), null)
                                 .computeRows(analysis.changes(), sourceKeys.gather(indexes, indexes.length)));
             }
@@ -136,7 +136,7 @@ final class KeyRecomputation {
         RowBatch rows = analysis.join() == null
                 ? new RestrictedPlan(change).computeRows(analysis.changes(), sourceKeys)
                 : computeMerge(analysis, stale, kept.getSnapshot());
-        applyBatch(applier, rows);
+        applyBatch(stager, rows);
         if (write.table().primaryKey().isEmpty()) {
             return stale.primaryKeys();
         }
@@ -150,10 +150,10 @@ final class KeyRecomputation {
                         KeySets.filterRows(newKeys, rows.getColumn(Write.DELETED_ADDRESS_INDEX)::isNull)));
     }
 
-    private void applyBatch(ChangeApplier applier, RowBatch rows) {
+    private void applyBatch(ChangeStager stager, RowBatch rows) {
         insertsRows |=
                 IntStream.range(0, rows.rowCount()).anyMatch(rows.getColumn(Write.DELETED_ADDRESS_INDEX)::isNull);
-        applier.applyBatch(rows);
+        stager.applyBatch(rows);
     }
 
     /** Joins the stale target rows to their source rows. Only the stale source rows meet all their matches, so only they may insert. */

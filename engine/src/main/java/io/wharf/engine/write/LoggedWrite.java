@@ -321,10 +321,10 @@ public final class LoggedWrite implements LoggedStatement {
     private Workspace reinsertRows(Write write, Workspace before, InsertedRows rows) {
         statement.releaseSnapshot();
         statement.getReservation().resetUsage();
-        try (ChangeApplier applier =
-                new ChangeApplier(write, before, statement.getReservation(), statement.getScope())) {
-            rows.forEachBatch(applier::reinsertRows);
-            Workspace after = applier.finishChanges();
+        try (ChangeStager stager =
+                new ChangeStager(write, before, statement.getReservation(), statement.getScope())) {
+            rows.forEachBatch(stager::reinsertRows);
+            Workspace after = stager.finishChanges();
             statement.checkReferences(before, after);
             recordRun(before, after);
             return after;
@@ -341,7 +341,7 @@ public final class LoggedWrite implements LoggedStatement {
                     lastRun.after,
                     write.table().id());
             recomputation = new KeyRecomputation(
-                    write, changes, current, workspace -> statement.createRecomputationApplier(write, workspace));
+                    write, changes, current, workspace -> statement.createRecomputationStager(write, workspace));
         }
         statement.getReservation().resetUsage();
         try {

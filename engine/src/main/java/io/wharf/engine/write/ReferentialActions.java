@@ -242,31 +242,31 @@ final class ReferentialActions {
         boolean cascadesUpdate = isUpdate && reference.key().onUpdate() == ForeignKey.Action.CASCADE;
         Supplier<UnaryOperator<RowBatch>> filter = Suppliers.memoize(
                 () -> movedRows.createFilter(reference, write.get(), cascadesUpdate, movedParentColumns, before));
-        AtomicReference<@Nullable ChangeApplier> openApplier = new AtomicReference<>();
+        AtomicReference<@Nullable ChangeStager> openStager = new AtomicReference<>();
         try {
             ReferenceChecker.forEachKeyGroup(keySource, keys -> {
-                ChangeApplier applier = openApplier.get();
-                if (applier == null) {
-                    applier = new ChangeApplier(write.get(), workspace, reservation, checker.scope());
-                    openApplier.set(applier);
-                    applier.recordKeys(changedKeys.get().orElse(null));
-                    applier.recordOrphanChanges(orphanChanges);
+                ChangeStager stager = openStager.get();
+                if (stager == null) {
+                    stager = new ChangeStager(write.get(), workspace, reservation, checker.scope());
+                    openStager.set(stager);
+                    stager.recordKeys(changedKeys.get().orElse(null));
+                    stager.recordOrphanChanges(orphanChanges);
                 }
                 try (RowStream changes = checker.runAction(write.get(), keys, before)) {
                     for (RowBatch batch = changes.readBatch(); batch != null; batch = changes.readBatch()) {
-                        applier.applyBatch(filter.get().apply(batch));
+                        stager.applyBatch(filter.get().apply(batch));
                     }
                 }
             });
-            ChangeApplier applier = openApplier.get();
-            if (applier != null && applier.getRowCount() > 0) {
-                workspace = applier.finishChanges();
+            ChangeStager stager = openStager.get();
+            if (stager != null && stager.getRowCount() > 0) {
+                workspace = stager.finishChanges();
                 addWrite(
                         new AppliedWrite(write.get(), changedKeys.get().orElse(null), before, workspace.getSnapshot()),
                         cascadesUpdate ? Set.copyOf(reference.key().columnIds()) : Set.of());
             }
         } finally {
-            Optional.ofNullable(openApplier.get()).ifPresent(ChangeApplier::close);
+            Optional.ofNullable(openStager.get()).ifPresent(ChangeStager::close);
         }
     }
 }

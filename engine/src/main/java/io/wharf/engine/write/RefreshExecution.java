@@ -38,9 +38,9 @@ record RefreshExecution(
         scope.getCancellation().throwIfCancelled();
         try {
             return trySplitInsert(write, target, source).orElseGet(() -> {
-                try (ChangeApplier applier = new ChangeApplier(write, target, reservation, scope)) {
-                    applier.applyChanges(executor.prepareQuery(write.changes()).execute(createContext(source)));
-                    return new WriteSplitter.Result(applier.finishChanges(), applier.getRowCount());
+                try (ChangeStager stager = new ChangeStager(write, target, reservation, scope)) {
+                    stager.applyChanges(executor.prepareQuery(write.changes()).execute(createContext(source)));
+                    return new WriteSplitter.Result(stager.finishChanges(), stager.getRowCount());
                 }
             });
         } finally {

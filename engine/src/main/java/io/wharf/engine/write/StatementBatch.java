@@ -141,12 +141,12 @@ public final class StatementBatch {
                 .forEach(variant -> variant.sourceRows = null);
     }
 
-    /** {@code startRound} gets the applier of each round. {@code finishRound} gets the workspaces before and after each round, and returns the one for the next. */
+    /** {@code startRound} gets the stager of each round. {@code finishRound} gets the workspaces before and after each round, and returns the one for the next. */
     Result runExecutions(
             Write write,
             Workspace workspace,
             WriteReservation reservation,
-            Consumer<ChangeApplier> startRound,
+            Consumer<ChangeStager> startRound,
             BinaryOperator<Workspace> finishRound) {
         readSources(workspace.getSnapshot());
         Write numbered = new Write(
@@ -175,11 +175,11 @@ public final class StatementBatch {
             List<RowBatch> changes = new ArrayList<>();
             round.forEach((variant, rowIndexes) -> changes.addAll(variant.getSourceRows()
                     .computeNumberedChanges(rowIndexes.toIntArray(), variant.scope.createContext(snapshot, Map.of()))));
-            try (ChangeApplier applier = new ChangeApplier(numbered, changed, reservation, first.scope)) {
-                startRound.accept(applier);
-                applier.applyBatch(first.getSourceRows().sortChanges(changes));
-                changed = applier.finishChanges();
-                returnedRows.addAll(applier.getReturnedRows().listRows());
+            try (ChangeStager stager = new ChangeStager(numbered, changed, reservation, first.scope)) {
+                startRound.accept(stager);
+                stager.applyBatch(first.getSourceRows().sortChanges(changes));
+                changed = stager.finishChanges();
+                returnedRows.addAll(stager.getReturnedRows().listRows());
             } finally {
                 reservation.finishRun();
             }

@@ -44,7 +44,7 @@ final class TracedStep {
                 new PlanRunner(executor, scope::createContext),
                 reservation));
         recomputation = Suppliers.memoize(() -> new KeyRecomputation(
-                write, changes, change.get(), workspace -> new ChangeApplier(write, workspace, reservation, scope)));
+                write, changes, change.get(), workspace -> new ChangeStager(write, workspace, reservation, scope)));
     }
 
     /** The changed rows must need no action or check of a foreign key, and no generated values or order. */

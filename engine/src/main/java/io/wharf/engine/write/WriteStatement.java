@@ -446,15 +446,15 @@ public final class WriteStatement {
         }
     }
 
-    /** Returns the applier of one recomputation of {@code write}. It records the keys that {@link #checkRecomputation} checks. */
-    ChangeApplier createRecomputationApplier(Write write, Workspace workspace) {
+    /** Returns the stager of one recomputation of {@code write}. It records the keys that {@link #checkRecomputation} checks. */
+    ChangeStager createRecomputationStager(Write write, Workspace workspace) {
         assignedKeys = new AssignedKeys();
-        ChangeApplier applier = new ChangeApplier(write, workspace, reservation, scope);
+        ChangeStager stager = new ChangeStager(write, workspace, reservation, scope);
         // Even a plain insert needs the record, because a concurrent commit may have removed an orphan with its key.
         if (lastSchemaChange == null && write.kind() != Write.Kind.DELETE) {
-            applier.recordAssignments(assignedKeys);
+            stager.recordAssignments(assignedKeys);
         }
-        return applier;
+        return stager;
     }
 
     /**
@@ -578,8 +578,8 @@ public final class WriteStatement {
         }
         boolean mayReplaceOrphans =
                 schemaChange == null && AssignedKeys.mayReplaceOrphans(write, changed.getSnapshot());
-        Consumer<ChangeApplier> recordAssignments =
-                applier -> applier.recordAssignments(mayReplaceOrphans ? assignedKeys : null);
+        Consumer<ChangeStager> recordAssignments =
+                stager -> stager.recordAssignments(mayReplaceOrphans ? assignedKeys : null);
         if (batch != null) {
             StatementBatch.Result result = batch.runExecutions(
                     write,
@@ -636,20 +636,20 @@ public final class WriteStatement {
                 reservation.resetUsage();
             }
         }
-        try (ChangeApplier applier = new ChangeApplier(write, target, reservation, scope)) {
-            applier.recordKeys(changedKeys);
-            recordAssignments.accept(applier);
+        try (ChangeStager stager = new ChangeStager(write, target, reservation, scope)) {
+            stager.recordKeys(changedKeys);
+            recordAssignments.accept(stager);
             if (evaluated != null) {
-                applier.applyChanges(executor.prepareQuery(SourceOrder.numberChanges(evaluated))
+                stager.applyChanges(executor.prepareQuery(SourceOrder.numberChanges(evaluated))
                         .execute(scope.createContext(source, Map.of())));
             } else if (changes == null) {
-                applyChanges(command, applier, source);
+                applyChanges(command, stager, source);
             } else {
-                applier.applyBatch(changes);
+                stager.applyBatch(changes);
             }
-            Workspace written = applier.finishChanges();
+            Workspace written = stager.finishChanges();
             setOutcome(WriteOutcome.createForRows(
-                    command, write, coveredRowCount + applier.getRowCount(), applier.getReturnedRows()));
+                    command, write, coveredRowCount + stager.getRowCount(), stager.getReturnedRows()));
             return written;
         } finally {
             reservation.finishRun();
@@ -792,22 +792,22 @@ public final class WriteStatement {
         return null;
     }
 
-    private void applyChanges(Command command, ChangeApplier applier, DatabaseSnapshot snapshot) {
+    private void applyChanges(Command command, ChangeStager stager, DatabaseSnapshot snapshot) {
         RowBatch pointChanges = tryComputePointChanges(snapshot);
         if (pointChanges != null) {
-            applier.applyBatch(pointChanges);
+            stager.applyBatch(pointChanges);
             return;
         }
         PreparedQuery query = plan.getQueries().getMainQuery();
         if (copyInput == null) {
-            applier.applyChanges(query.execute(scope.createContext(snapshot, Map.of())));
+            stager.applyChanges(query.execute(scope.createContext(snapshot, Map.of())));
             return;
         }
         CopyInput.requireSameColumns(copyInput.getColumns(), (Command.CopyFrom) command);
         copyInput.forEachChunk(
-                batches -> applier.applyChanges(
+                batches -> stager.applyChanges(
                         query.execute(scope.createContext(snapshot, Map.of(Command.CopyFrom.INPUT_NAME, batches)))),
-                applier::releaseBulkPermit);
+                stager::releaseBulkPermit);
     }
 
     private void setOutcome(WriteOutcome newOutcome) {

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies batches of changes in the open transaction of a session. */
-record ChangeApplier(
+record SubscriptionApplier(
         LocalSession session, TableMapping mapping, PublisherCatalog publisher, FetchedValues fetchedValues) {
     /** If {@code isolatesFetchedRows}, each row with fetched values has a statement and a savepoint of its own; see {@link #addFetchedRow}. */
     void applyChanges(List<ChangeDecoder.Message> messages, boolean isolatesFetchedRows) {

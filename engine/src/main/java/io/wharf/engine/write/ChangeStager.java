@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stages the rows of a {@link Write#changes} query in a workspace, and collects the RETURNING rows. */
-final class ChangeApplier implements AutoCloseable {
+final class ChangeStager implements AutoCloseable {
     /** The mean size of the batches in which changes are spilled. */
     private static final long SPILLED_BATCH_BYTES = 1 << 20;
 
@@ -34,7 +34,7 @@ final class ChangeApplier implements AutoCloseable {
     private Consumer<RowBatch> orphanRecorder = _ -> {};
     private boolean isNumbered;
 
-    ChangeApplier(Write write, Workspace workspace, WriteReservation reservation, StatementScope scope) {
+    ChangeStager(Write write, Workspace workspace, WriteReservation reservation, StatementScope scope) {
         this.reservation = reservation;
         this.scope = scope;
         this.write = write;
