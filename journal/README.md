@@ -171,5 +171,6 @@ Each entry has the trigger, the cause, and the fix or the attempts.
 - [The runs of projections](projection-runs.md)
 - [Keeping projections equal to their tables](projection-deltas.md)
 - [The main job on a billion rows, with projections and row slots](full-size-with-projections.md)
+- [The main job on a whole day: 4.3 billion rows](full-size-day.md)
 - [Admitting large queries by deadline and role](fair-admission.md)
 - [One cost model for loads and builds](cost-model.md)

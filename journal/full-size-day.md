@@ -74,3 +74,17 @@ From the start of the `MERGE`, which took 7.9 s, ingest had a p99 of 128 ms and 
 
 The questions: does a `MERGE` of 500 million rows now commit beside ingest, in what time, and what does it do to the dashboards? What did the changes to upserts and to the closed loop gain?
 A billion rows answer them, with half of the storage nodes.
+
+Commit `15656481`, on 55 machines: 36 storage nodes and 3 for `maintenance`, with caches of a 20th of the data. Two `etl` nodes had up to 30 and 58% steal. **The `MERGE` was cancelled after 400 s.**
+
+| Phase | Took | Limit | The machines |
+|---|---|---|---|
+| Load, 15 machines, with the source of the `MERGE` | 164 s; half had finished after 115 s, and 90% after 150 s | 30 s | The loaders shared the nodes' machines, so four nodes ended their sessions as slow |
+| Merging 79 and 68 runs of the projections, 3 machines. The B-tree had 4 | About 190 s, against the target of 300 | 40 s | |
+| The `MERGE` writes its rows, in 88 tasks | 89 s | 14 s for 65 GB of replicas | 70% user, 10% kernel, 17% idle |
+| It checks the keys | 5 s | | |
+| It merges its index runs | 136 s for the slowest of three, which ran at once | | |
+| Its first catch-up | Unfinished after 170 s | | The coordinator alone, 40% idle, fetching 270 MB/s |
+
+The catch-up was in `TableRebase.checkKeys`, reading key slots. Ingest had changed about 2 million scattered keys meanwhile, and a search costs a slot of each file that may have the key.
+It also warmed columns of the table. To try: send that check to the parts that hold each key range, as the first key check does, and start the catch-up beside the merge stage.

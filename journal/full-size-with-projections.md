@@ -38,7 +38,18 @@ It started 12 s after the load, before maintenance had merged the load's runs. *
 
 The question: with those three causes addressed, does the reference load hold, and what limits it next? It has a second maintenance node and 22 storage nodes, and began 277 s after the load.
 
-**It holds with 20% updates.** [Benchmarks](../docs/benchmarks.md#on-a-billion-rows) has the latencies and bytes. Steal was 1 to 9% on the serving nodes.
+**It holds with 20% updates.** Steal was 1 to 9% on the serving nodes.
+
+| | 20% updates | 80% updates | Target |
+|---|---|---|---|
+| Dashboards from the start of the MERGE: p99, ms | 36 | 29 | 50 |
+| Ingest from the start of the MERGE: p99, ms | **137** | **3,883** | 50 |
+| MERGE of 500,000 rows, s | **8.1** | **40001** | 8 |
+| 2,000 busy dashboards on 24 cores: p99, ms; queries/s | **823**; 9,300 | **309**; 13,400 | 200 |
+| Fetched for an answer, without heavy queries, KB | 39 | Not totalled | 100 |
+| Fetched for an upserted old row, KB | 3.3 | 3.2 | 8 |
+| Top 10 of all customers: median, ms; fetched, MB | 823; 52 | 406; 31 | |
+| Stored bytes a row, with a B-tree and two projections | 75 | 75 | 80 |
 
 | Phase | Took | Limit | Half, 90%, last | The machines | Why the last were last |
 |---|---|---|---|---|---|
