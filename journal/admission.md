@@ -21,7 +21,7 @@ Only the last was built. The others were rejected by reasoning, not by measureme
 ## Design
 
 `OverloadDetector` has the one rule, and each queue feeds it a delay: measured for new requests, and estimated for the others. The
-limits are in [the manual](../docs/clients.md#overload).
+limits are in [the manual](../docs/reference/overload.md).
 
 - **Two thresholds.** Through 2,000 connections, an open loop above capacity looks like 2,000 always-busy clients. Only the delay
   can decide. Overload starts at 200 ms, where the clients miss anyway, and then admits 100 ms.

@@ -47,7 +47,7 @@ The first version ordered the groups by moving a group's waiters to the end afte
 | Upserts | p99 of 0.3 to 36 s | Median 110 ms, p99 490 to 560 ms |
 | `MERGE` of 500,000 rows | 40001 | 33.6 s, of which 7 s wrote its rows; 106 rounds |
 
-The [phases](../docs/operations.md#monitoring) of that run give the limit. An upsert takes about 9.5 ms under the reservation: 4.4 to run, 2.3 to encode, and the rest to send, validate and apply.
+The [phases](../docs/operations/monitoring.md#monitoring) of that run give the limit. An upsert takes about 9.5 ms under the reservation: 4.4 to run, 2.3 to encode, and the rest to send, validate and apply.
 At 76 a second, that is 72% of the time. A turn adds 11.5 ms for the log and the round trips, so a cycle of two nodes takes 2 × 11.5 / (1 − 0.72) = 82 ms.
 Before it queues, an upsert reads for 30 ms, in three levels of 10 ms.
 

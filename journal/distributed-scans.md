@@ -77,7 +77,7 @@ unchanged for the stability period. It has one destination, so it cannot oscilla
 
 ## On separate machines
 
-Eight virtual machines of 2 cores; [scaling](../docs/scaling.md#from-1-node-to-8) has the curve.
+Eight virtual machines of 2 cores; [scaling](../docs/operations/scaling.md#from-1-node-to-8) has the curve.
 
 - **The first runs on 8 nodes finished no scan while they were measured.** The workers were idle and the coordinator was
   downloading. The third scan of the same columns made the local executor load them for the whole table, and wait, before it

@@ -76,7 +76,7 @@ file with the masks runs at the announcement, outside the commit loop, and was e
 
 ## The large runs
 
-[Scaling](../docs/scaling.md#measurements-on-separate-machines) has the figures. The parts of the large `MERGE` read 1.5
+[Scaling](../docs/operations/scaling.md#measurements-on-separate-machines) has the figures. The parts of the large `MERGE` read 1.5
 billion rows and wrote 500 million in 42 to 51 s, about 30 million rows read a second on 64 cores. The coordinator then needed
 11 to 15 s to build and upload the delete set, announce it, and catch up with ingest. Its resident memory peaked at 14 GB of 32.
 During the load the 2-core storage nodes were 65% to 95% busy, mostly in the kernel, so they are the next limit.
@@ -90,7 +90,7 @@ as CSV, under the reference load with 2,000 connections. `ingest`, `etl` and `da
 `science` had 3, and `dev` and `maintenance` shared a machine. File caches held 4 to 12 GB, a fraction of the large table.
 
 In two of three runs, the owner and a storage node were killed during the `MERGE` and restarted after 30 s, while
-[`bench faults`](../docs/guarantees.md) ran on further databases of the same cluster.
+[`bench faults`](../docs/concepts/guarantees.md) ran on further databases of the same cluster.
 
 | From the start of the `MERGE` | No failure | Killed, run 1 | Killed, run 2 |
 |---|---|---|---|
@@ -109,7 +109,7 @@ The checker cannot judge an answer while over 30 commits have no known order, as
 That was the reason in every example that it kept, which is the first of each query shape.
 
 The `MERGE` is slow because its rows are spread over every file, so two nodes download the whole table. **The dashboards
-reached only the newest 20 million rows.** These runs did not have [range reads](../docs/formats.md#local-cache). With all 2,000 dashboards always busy for what should have been 10 s, the phase
+reached only the newest 20 million rows.** These runs did not have [range reads](../docs/internals/formats.md#local-cache). With all 2,000 dashboards always busy for what should have been 10 s, the phase
 lasted 38 s and ingest's p99 was 32 s. The single client was probably the cause, but that was not confirmed.
 
 ### With lookups over all history

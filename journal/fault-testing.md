@@ -5,7 +5,7 @@
 The simulations test the store and the commit protocol apart from each other, without SQL, real disks or real
 processes. A client meets all layers together: the retries of the engine, the caches of two executors, process start-up and
 the kernel's behaviour on a full disk. So a separate check, written from the promises and not from the code, records what
-clients send and receive, and tests that record. [The guarantees page](../docs/guarantees.md) has the current results.
+clients send and receive, and tests that record. [The guarantees page](../docs/concepts/guarantees.md) has the current results.
 
 ## How to check a history
 
@@ -167,7 +167,7 @@ of the first run on, the clocks were up to 5 hours apart.
 | Power loss of all nodes, including the restart | 11.3 | 10.6, and then 2.5 |
 
 Of 8,251 refusals with 57P03, 293 took over 1.5 s. All of those fell in a pause or partition of the owner, when
-[a write that was already sent](../docs/ownership.md#writes-during-a-failover) must wait for the takeover.
+[a write that was already sent](../docs/internals/ownership.md#writes-during-a-failover) must wait for the takeover.
 
 At 50,000 rows a second, a storage node lost power and returned 15 s later. Over those 30 s, the p99 of COPY and INSERT was 40 ms. In the 10 s
 of its catch-up it was 233 ms, which misses the target of 200 ms.
@@ -191,7 +191,7 @@ found no problem afterwards.
 | All nodes are killed, and restarted up to 7 s later | 28.7 |
 
 In three further runs, three storage nodes were added and two removed under that load, and two were killed meanwhile. One kill hit a
-[shard move](../docs/shards.md#the-shard-map) that had only two voters, and writes stopped for 5.9 s, until that node returned.
+[shard move](../docs/operations/shards.md#the-shard-map) that had only two voters, and writes stopped for 5.9 s, until that node returned.
 
 Seeds 70,000 to 99,999 of the store's simulation pass, as do seeds 70,000 to 79,999 of the commit simulation. On an 8-core virtual machine, 5,000 seeds take about
 1.5 minutes and 5 to 10 minutes.
@@ -256,7 +256,7 @@ nodes, were up after 23 s, of which `CacheWarmer` took 11 and 10 s with the SQL 
 ## Check with the realistic profile
 
 Since the last check, tails are decoded lazily, segments share key filters, the topology is split, bulk statements catch up, and `VACUUM FULL` and backups exist.
-A model-run checker that wrote none of that repeated the check. [Guarantees](../docs/guarantees.md#results) has the machines and the gaps.
+A model-run checker that wrote none of that repeated the check. [Guarantees](../docs/concepts/guarantees.md#results) has the machines and the gaps.
 
 ### A model client
 

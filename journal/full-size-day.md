@@ -81,7 +81,7 @@ Commit `15656481`, on 55 machines: 36 storage nodes and 3 for `maintenance`, wit
 |---|---|---|---|
 | Load, 15 machines, with the source of the `MERGE` | 164 s; half had finished after 115 s, and 90% after 150 s | 30 s | The loaders shared the nodes' machines, so four nodes ended their sessions as slow |
 | Merging 79 and 68 runs of the projections, 3 machines. The B-tree had 4 | About 190 s, against the target of 300 | 40 s | |
-| The `MERGE` writes its rows, in 88 tasks | 89 s | 14 s for 65 GB of replicas | 70% user, 10% kernel, 17% idle |
+| The `MERGE` writes its rows, in 88 tasks | 89 s | 12 s for 56 GB of replicas | 70% user, 10% kernel, 17% idle |
 | It checks the keys | 5 s | | |
 | It merges its index runs | 136 s for the slowest of three, which ran at once | | |
 | Its first catch-up | Unfinished after 170 s | | The coordinator alone, 40% idle, fetching 270 MB/s |

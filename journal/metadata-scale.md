@@ -3,7 +3,7 @@
 ## Problem
 
 No component's load may grow with nodes times databases, and a table may have a million files. Reading the code gave this list
-before anything was measured. The current figures and their method are in [scaling](../docs/scaling.md).
+before anything was measured. The current figures and their method are in [scaling](../docs/operations/scaling.md).
 
 | Work | Grew with | Now |
 |---|---|---|

@@ -48,7 +48,7 @@ A collector that loses its last state, a soft reference, no longer knows which k
 The large table was measured later, on warmer code, so the table shows only that no cost follows the files.
 With 200 columns, 40,000 files took 4,500 bytes each, fixed costs included; 3,920 were accounted. Such a file has about 120,000 rows.
 
-One run with 2 million files, on 16 cores, is in [scaling](../docs/scaling.md#many-databases-and-many-files): 1,864 to 1,909 bytes a file, and 1,893 accounted. The load took 9.6 s.
+One run with 2 million files, on 16 cores, is in [scaling](../docs/operations/scaling.md#many-databases-and-many-files): 1,864 to 1,909 bytes a file, and 1,893 accounted. The load took 9.6 s.
 **With the start of a process, the first write took 16.9 s and the first lookup 15.1 s, which miss the target of 15 s.** The CPU time of a sparse `MERGE` rose from 0.4 to 0.8 s, and that of an idle node stayed at 0.05 cores.
 Right after the files were committed, the dashboards node used 101 s of CPU in 26 s. It was probably replaying their commits, which packs each descriptor; that was not profiled.
 

@@ -1,7 +1,7 @@
 # Keeping projections equal to their tables
 
 A projection stores sorted, signed entries and their totals. It must equal a scan in every snapshot, beside 50,000 rows/s of ingest with updates of old rows, and a
-`MERGE` of hundreds of millions of rows. The owner must not sort, evaluate or read anything for it. [Formats](../docs/formats.md#projection-state) has the result.
+`MERGE` of hundreds of millions of rows. The owner must not sort, evaluate or read anything for it. [Formats](../docs/internals/formats.md#projection-state) has the result.
 
 ## Where the changes come from
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A [projection](../docs/projections.md) stores sorted entries and totals. Its reader offers two operations: totals for some prefixes, time intervals and group columns, and rows in
+A [projection](../docs/guides/projections.md) stores sorted entries and totals. Its reader offers two operations: totals for some prefixes, time intervals and group columns, and rows in
 time order. Unchanged dashboard SQL had to reach them, with the answer of a scan, at 2,000 to 10,000 queries a second. Before, "the last six hours by status" scanned for 2 to 9 s on a billion rows.
 
 ## Options

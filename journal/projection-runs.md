@@ -8,7 +8,7 @@ a customer's aggregate. The targets were under 100 KB and about 1 ms of CPU, the
 
 ## The design
 
-[docs/formats.md](../docs/formats.md#projection-run) has the format.
+[docs/internals/formats.md](../docs/internals/formats.md#projection-run) has the format.
 
 - A run is sorted by prefix and time, in leaves of 3 KB. It is not partitioned by day.
 - A **cell** has the totals of one series in one aligned time bucket. The writer computes cells from the entries, and stores one only if it has at least 8 entries for each group.

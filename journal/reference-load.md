@@ -100,6 +100,6 @@ The projection by time had no totals by carrier alone in the first run, and none
 | Failed requests | 0 | **8,529** | 0 |
 | From the start of the warm-up until ingest holds 200 ms, s | 30 | **Never** | 72 |
 
-The caches are still loading after the default warm-up of 20 s. With uuid keys, a quarter of an ingest node's heap must hold the [filters](../docs/indexes.md#the-primary-key) of the key.
+The caches are still loading after the default warm-up of 20 s. With uuid keys, a quarter of an ingest node's heap must hold the [filters](../docs/guides/indexes.md#the-primary-key) of the key.
 
 **One hour** of the realistic profile at 1x, on the same machines, from 10 million rows, at commit `d60568d`: ingest had a p99 of 38 ms in the first half and 33 in the second, and the dashboards 10 and 11. After the warm-up, no 10 s window exceeded 200 ms. All 7.8 million answers were right. The ingest node's CPU and memory were flat, and each storage node grew by about 75 MB a minute. **The dashboards node's CPU rose** from 1.4 to 2.0 cores, and its memory from 4.6 to 5.5 GB. The slowest scans took 100 s.

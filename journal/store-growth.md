@@ -56,7 +56,7 @@ So the last rule rests on the argument above, not on the simulation.
 
 ## Measurements
 
-[The figures](../docs/shards.md#figures) are single runs. From 3 to 12 nodes, log writes and uploads gain 3.1x of a possible 4x, with the same 144 and 36 closed loops at every size; more loops were not tried. The p99 before the rebalance was higher than during it, so the cost of a paced move is below the noise of these machines. Unpaced moves were not measured. A successor voted 23 to 75 ms after its handover.
+[The figures](../docs/operations/shards.md#figures) are single runs. From 3 to 12 nodes, log writes and uploads gain 3.1x of a possible 4x, with the same 144 and 36 closed loops at every size; more loops were not tried. The p99 before the rebalance was higher than during it, so the cost of a paced move is below the noise of these machines. Unpaced moves were not measured. A successor voted 23 to 75 ms after its handover.
 
 The commit path gained a lookup of the shard and a comparison of its version. `StoreBenchmark`, alternating on one 8-core virtual machine, shows no difference beyond its noise. For 32 KiB entries at 200 a second, p50 and p99 in ms:
 

@@ -1,6 +1,6 @@
 # Changes and streams
 
-[The manual](../docs/streams.md) has the behavior, and [the formats](../docs/formats.md) have the stored form.
+[The manual](../docs/guides/streams.md) has the behavior, and [the formats](../docs/internals/formats.md) have the stored form.
 
 ## Problem
 

@@ -2,7 +2,7 @@
 
 ## Method
 
-The job of [40 databases and 200 GB](../docs/scaling.md#40-databases-and-200-gb), with the server of commit `e86d9ad0`: 2.1 billion rows, 50,000 ingested rows/s, 2,000 dashboard
+The job of [40 databases and 200 GB](../docs/operations/scaling.md#40-databases-and-200-gb), with the server of commit `e86d9ad0`: 2.1 billion rows, 50,000 ingested rows/s, 2,000 dashboard
 connections, two scans, and a `MERGE` of 500,000 rows into 1.5 billion. It ran on 23 AMD EPYC virtual machines: 12 storage nodes of 2 cores, and 8 cores for each of 10 compute machines (`ingest` 2, `etl` 2,
 `dashboards` 2, `science` 3, `dev` with `maintenance` 1) and the client. All ten loaded. Their network tunnels use the machines' own cores, and speeds vary between machines and runs.
 

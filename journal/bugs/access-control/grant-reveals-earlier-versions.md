@@ -15,6 +15,6 @@ A membership that is granted in a transaction gets its time after the commit. Wi
 
 The first check compared only the policies and their functions. A policy with `pg_has_role`, a replaced view, or a new policy of its lookup table still revealed earlier versions. The binder now lists the relations that policies read, and such a change is 42501 too.
 
-**Remaining.** See [the privileges of past versions](../../../docs/history.md#privileges). A new owner reads all versions, because it may restore them.
+**Remaining.** See [the privileges of past versions](../../../docs/concepts/history.md#privileges). A new owner reads all versions, because it may restore them.
 
 **Test.** `PastVersionAccessTest`.

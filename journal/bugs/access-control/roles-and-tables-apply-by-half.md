@@ -7,7 +7,7 @@ were stored, and the role never existed.
 
 **Cause.** Roles are in the shared catalog and tables in the database's log. The commit made two unrelated writes.
 
-**Fix.** A two-phase commit whose decision is the database's commit; see [the manual](../../../docs/ownership.md#changes-of-roles-and-tables).
+**Fix.** A two-phase commit whose decision is the database's commit; see [the manual](../../../docs/internals/ownership.md#changes-of-roles-and-tables).
 The decision is a compare-and-swap on one entry of the database's access lists, so it survives the trimming of the log, and needs no new
 kind of schema change. A backup takes the pending policy if its snapshot has the decision.
 

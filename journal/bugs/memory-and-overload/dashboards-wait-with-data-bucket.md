@@ -4,7 +4,7 @@
 
 **Symptom.** The dashboards' p99 was 6.5 s in the worst 10 s after another group's `MERGE`, and that of ingest 420 ms. On the built-in store, they were 12 and 120 ms.
 
-**Result.** It does not repeat on 13aa3cd3 or later. The [same command](../../../docs/s3.md#latency-with-a-data-bucket) ran three times each, alternately, on 14 cores of their own:
+**Result.** It does not repeat on 13aa3cd3 or later. The [same command](../../../docs/operations/s3.md#latency-with-a-data-bucket) ran three times each, alternately, on 14 cores of their own:
 
 | | 13aa3cd3 | b697452f |
 |---|---|---|

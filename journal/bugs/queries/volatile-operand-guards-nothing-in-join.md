@@ -3,7 +3,7 @@
 **Found by** a model-run tester of recent fixes.
 
 **Symptom.** On the general executor, `a JOIN b ON a.id = b.id WHERE x - y > random() AND 10 / (x - y) > 0` is 22012 if a pair has `x = y`, although
-[an earlier operand guards a later one](../../../docs/sql.md#evaluation-order). e86d9ad0 returns the other pairs.
+[an earlier operand guards a later one](../../../docs/reference/sql.md#evaluation-order). e86d9ad0 returns the other pairs.
 
 **Cause.** Since [volatile conditions run for each row](volatile-condition-runs-once.md), `VolatileConditions.printFilter` and `PlanPrinter.printJoin` print all other conjuncts
 below the volatile ones, also those that can fail.

@@ -6,6 +6,6 @@
 
 **Cause.** DuckDB decodes that encoding only for FLOAT, DOUBLE, INT32 and INT64.
 
-**Fix.** None in the code: the file is still refused. The error already names the column and the encoding, and `docs/clients.md` now states the limit.
+**Fix.** None in the code: the file is still refused. The error already names the column and the encoding, and `docs/guides/clients.md` now states the limit.
 
 **Test.** `ParquetFileTest.namesTheColumnAndItsUnsupportedEncoding`.

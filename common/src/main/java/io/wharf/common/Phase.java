@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
-/** A step of a write or a read, whose elapsed times are in the histogram {@code wharf_phase_seconds}. See docs/operations.md. */
+/** A step of a write or a read, whose elapsed times are in the histogram {@code wharf_phase_seconds}. See docs/operations/monitoring.md. */
 public enum Phase {
     /** A point write evaluates its rows and reads their targets. */
     POINT_READ,

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** Forms that PostgreSQL rejects, and that docs/sql.md lists as accepted. */
+/** Forms that PostgreSQL rejects, and that docs/reference/sql.md lists as accepted. */
 class LenientSyntaxTest extends EngineTestBase {
     @Test
     void acceptsDocumentedForms() {

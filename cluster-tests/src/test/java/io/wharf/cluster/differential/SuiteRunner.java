@@ -36,7 +36,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs public test suites on PostgreSQL and on both executors. It runs only when it is selected by name: see docs/sql.md. */
+/** Runs public test suites on PostgreSQL and on both executors. It runs only when it is selected by name: see docs/reference/sql.md. */
 class SuiteRunner {
     private static final String NODE = "ingest-0";
     private static final String HEALTH_CHECK =

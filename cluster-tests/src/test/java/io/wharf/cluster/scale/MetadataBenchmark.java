@@ -51,7 +51,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Compares an empty local cluster with one that has many databases, or many files in one table. It runs only when it is
- * named, and needs about 25 GB of memory. See docs/scaling.md.
+ * named, and needs about 25 GB of memory. See docs/operations/scaling.md.
  */
 class MetadataBenchmark {
     private static final int DATABASE_COUNT = Integer.getInteger("wharf.benchmark.databases", 1000);

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of one database that are published for Iceberg readers. See docs/iceberg.md. */
+/** The tables of one database that are published for Iceberg readers. See docs/guides/iceberg.md. */
 public final class IcebergRegistry {
     /**
      * The state of one table, which changes by compare-and-swap.

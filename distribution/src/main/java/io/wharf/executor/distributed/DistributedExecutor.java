@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a large query in stages on the nodes of this node's group, and its last stage here. Every other query goes unchanged to the
- * single-node executor. See docs/scaling.md.
+ * single-node executor. See docs/operations/scaling.md.
  */
 public final class DistributedExecutor implements QueryExecutor {
     private static final Logger LOG = LoggerFactory.getLogger(DistributedExecutor.class);

@@ -36,7 +36,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Decides whether, and how, a write is divided among the nodes of this node's group. See docs/scaling.md. */
+/** Decides whether, and how, a write is divided among the nodes of this node's group. See docs/operations/scaling.md. */
 public final class DistributedWriter implements WriteSplitter {
     /** A leaf with this many times the rows of all others is divided, even if key ranges are possible too. */
     private static final int DOMINANT_LEAF_RATIO = 32;

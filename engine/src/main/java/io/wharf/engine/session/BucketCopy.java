@@ -25,7 +25,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One execution of a COPY from or to a bucket. See docs/buckets.md. */
+/** One execution of a COPY from or to a bucket. See docs/guides/buckets.md. */
 final class BucketCopy {
     private static final String LOADED_FILE_COLUMNS =
             "url text PRIMARY KEY, etag text, size_bytes bigint, table_name text, row_count bigint, loaded_at timestamptz";

@@ -321,8 +321,7 @@ public final class LoggedWrite implements LoggedStatement {
     private Workspace reinsertRows(Write write, Workspace before, InsertedRows rows) {
         statement.releaseSnapshot();
         statement.getReservation().resetUsage();
-        try (ChangeStager stager =
-                new ChangeStager(write, before, statement.getReservation(), statement.getScope())) {
+        try (ChangeStager stager = new ChangeStager(write, before, statement.getReservation(), statement.getScope())) {
             rows.forEachBatch(stager::reinsertRows);
             Workspace after = stager.finishChanges();
             statement.checkReferences(before, after);

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The validated content of a configuration file. docs/operations.md describes each key. */
+/** The validated content of a configuration file. docs/reference/configuration.md describes each key. */
 public record Configuration(
         @Nullable Path secretFile,
         Storage storage,

@@ -28,7 +28,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one shard. A row key is a kind, the shard's partition and a suffix; docs/storage.md lists them.
+ * The rows of one shard. A row key is a kind, the shard's partition and a suffix; docs/internals/storage.md lists them.
  * The shards of a partition share these prefixes, so a split moves no row. Changes go to the
  * caller's batch, where this table's point reads see them and its scans do not.
  */

@@ -12,7 +12,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
-/** The end of a large object: a checksum for each block before it, and then the content's own footer. See docs/formats.md. */
+/** The end of a large object: a checksum for each block before it, and then the content's own footer. See docs/internals/formats.md. */
 public final class ObjectTrailer {
     public static final int BLOCK_BYTES = 16 << 10;
 

@@ -32,7 +32,7 @@ import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a Parquet file in the paged layout, from which {@link ParquetReader} reads single rows cheaply. See docs/formats.md. */
+/** Writes a Parquet file in the paged layout, from which {@link ParquetReader} reads single rows cheaply. See docs/internals/formats.md. */
 public final class ParquetWriter {
     /** The most rows of a page. It is a multiple of DuckDB's vector size. */
     public static final int PAGE_ROW_COUNT = 20_480;

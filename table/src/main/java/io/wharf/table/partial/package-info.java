@@ -1,4 +1,4 @@
-/** Row versions that store some columns and inherit the others from a base row. See docs/formats.md. */
+/** Row versions that store some columns and inherit the others from a base row. See docs/internals/formats.md. */
 @NullMarked
 package io.wharf.table.partial;
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link DataFileDescriptor} in a fraction of its heap: a shared {@link FileShape} and one array, whose parts are decoded on use. The
- * array has the size of the head, the head and the columns. Thread-safe. See docs/formats.md.
+ * array has the size of the head, the head and the columns. Thread-safe. See docs/internals/formats.md.
  */
 public final class PackedDescriptor {
     /** This object and the header of its array. */
