@@ -88,3 +88,27 @@ Commit `15656481`, on 55 machines: 36 storage nodes and 3 for `maintenance`, wit
 
 The catch-up was in `TableRebase.checkKeys`, reading key slots. Ingest had changed about 2 million scattered keys meanwhile, and a search costs a slot of each file that may have the key.
 It also warmed columns of the table. To try: send that check to the parts that hold each key range, as the first key check does, and start the catch-up beside the merge stage.
+
+No answer of 1,100,959 was wrong, and the dashboards had a p99 of 35 ms meanwhile. **Without other load, the same `MERGE` committed after 170 s:** 82 s to write, 7 s to check the keys, and 78 s to merge.
+The totals of a projection then equalled a scan.
+
+**The owner's machine had 50 to 55% steal, and kept its lease.** Inserts took 40 ms instead of 11, and ingest had a p99 of 307 ms. A node counts as slow only if none of its cores is idle, and this one was a third idle.
+Its reads from storage took 17 ms, against 5 ms on its peer, so a comparison of service times would have found it. A dashboards node did withdraw for 5 s, and got none of its sessions back.
+
+## A billion rows, with a sparse `MERGE`, a stream and a view
+
+Commit `724f5516`, on the same machines, loaded again, with two `etl` nodes. The roles went to the machines that had shown the least steal, but that moved: **these latencies cannot be compared with the earlier ones.**
+No answer of 1,433,935 was wrong, and each run reconciled exactly.
+
+| | 20% updates, before the merges had ended | 20%, merged | 80%, merged |
+|---|---|---|---|
+| Steal around the `MERGE`: dashboards nodes; ingest nodes, % | 1, 34, 33; 3, 8 | 1, 21, 19; 1, 16 | 19, 37, 32; 1, 19 |
+| `MERGE` of 500,000 rows, s | 5.8 | 5.6 | 5.4 |
+| From its start, p99 of the dashboards; of ingest, ms | 134; 135 | 52; 178 | 136; 2,769 |
+| Always busy: p99, ms; queries/s | 403; 12,000 | 248; 18,300 | |
+
+- The closed loop no longer had a refusal. Its nodes used 60% in user code and 23% in the kernel.
+- The first run began with 71 runs, because the benchmark ends its wait once no size has changed for 30 s, and a divided merge changes none for longer.
+- In the third, one more node consumed a stream of the table about every 2 s, and refreshed an hourly aggregate with a target lag of 5 s. Of the sampled consumptions, each of 140,000 to 260,000 rows,
+  most took 0.6 to 1.6 s, and one 4.3 s. The view's lag was 1.2 to 5.4 s, and it ended equal to its query.
+- Ingest had a p99 of 1.7 s in one 10 s before the stream existed, and of 2.5 and 3.1 s in two beside it. The ingest nodes then had 23 and 36% steal. The cause was not established, so an effect of the stream is not excluded.
