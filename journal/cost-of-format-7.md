@@ -22,3 +22,15 @@ WHARF_JAVA_OPTIONS=-Xmx16g taskset -c 24-31 bin/wharf bench mixed --profile base
 
 The job still holds 10x. The host was busy during the first run of 0.6. Against its other two, the nodes use 2 to 10% more CPU time, so a small cost is likely.
 The dashboards' p99 of 55 ms in one run was not investigated. The load at 1x was not compared.
+
+## With streams, ordered reservations and packed descriptors
+
+`7c4e80ac` against `7ed9f7d2`, in three alternating pairs on a contended host. Both builds were overloaded in the first pair at ten times the load, which is omitted.
+
+| | 0.6 | 0.7 |
+|---|---|---|
+| Worse p99 at ten times the load, ms | 88, 73 | 68, 24 |
+| Worse p99 at the reference load, ms | 12, 11 | 15, 11, 11 |
+| Its `MERGE`, s | 0.40, 0.51 | 1.23, 0.57, 0.69 |
+
+The nodes' CPU time differed by under 8%. The `MERGE` may have become slower. This profile has no projection.
