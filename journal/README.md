@@ -142,6 +142,7 @@ its time. The [manual](../README.md#documentation) describes today's.
 - [Benchmark answers that the checker could not confirm](unconfirmed-benchmark-answers.md)
 - [What the correctness fixes cost](cost-of-correctness-fixes.md)
 - [The cost of projections, stored masks and row slots on cached tables](cost-of-format-7.md)
+- [The reference load beside ClickHouse](clickhouse.md)
 - [Fault testing from the outside](fault-testing.md)
 - [Public test suites](public-suites.md)
 - [Running the tests in parallel](test-parallelism.md)
