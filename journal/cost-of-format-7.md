@@ -30,7 +30,7 @@ The dashboards' p99 of 55 ms in one run was not investigated. The load at 1x was
 | | 0.6 | 0.7 |
 |---|---|---|
 | Worse p99 at ten times the load, ms | 88, 73 | 68, 24 |
-| Worse p99 at the reference load, ms | 12, 11 | 15, 11, 11 |
+| Worse p99 at 1x, ms | 12, 11 | 15, 11, 11 |
 | Its `MERGE`, s | 0.40, 0.51 | 1.23, 0.57, 0.69 |
 
-The nodes' CPU time differed by under 8%. The `MERGE` may have become slower. This profile has no projection.
+The nodes' CPU time differed by about 8% at most. The `MERGE` may have become slower. This profile has no projection.
